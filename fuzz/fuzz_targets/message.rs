@@ -15,9 +15,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 // The corpus has no signed timeout.
                 assert!(
                     response
-                        .view_opener
+                        .timeout_certificate
                         .iter()
-                        .all(|opener| epoch.membership.verify_timeout_certificate(opener).is_err())
+                        .all(|timeout_certificate| epoch.membership.verify_timeout_certificate(timeout_certificate).is_err())
                 );
             }
             _ => {}

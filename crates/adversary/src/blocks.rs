@@ -35,7 +35,7 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::EntryRequest(_)
         | Message::EntryResponse(_)
         | Message::Aggregate(_)
-        | Message::ViewOpener(_)
+        | Message::TimeoutCertificate(_)
         | Message::HandoverGrant { .. }
         | Message::Fragment(_)
         | Message::Site(_)

@@ -18,7 +18,7 @@ pub struct Context {
     pub bank: BankId,
     /// The other members of genesis.
     pub peers: Vec<BankId>,
-    /// Of genesis.
+    /// The membership of genesis.
     pub membership: Arc<Membership>,
     pub voting_key: VotingSecretKey,
     pub transport_key: SecretKey,

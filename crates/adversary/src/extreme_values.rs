@@ -180,7 +180,7 @@ impl ExtremeValues {
                 proposals.iter_mut().for_each(|proposal| self.mutate_proposal(Arc::make_mut(proposal)));
             }
             (3, SyncResponse { commit: Some(certificate), .. }) => self.mutate_certificate(certificate),
-            (4, SyncResponse { view_opener: Some(timeouts), .. }) => self.mutate_timeouts(timeouts),
+            (4, SyncResponse { timeout_certificate: Some(timeouts), .. }) => self.mutate_timeouts(timeouts),
             (_, SyncResponse { progress, .. }) => self.mutate_progress(progress),
         }
     }
@@ -264,7 +264,7 @@ impl ExtremeValues {
                 let statement = &mut aggregate.statement;
                 self.mutate_fields(&mut [&mut statement.epoch, &mut statement.view, &mut statement.height]);
             }
-            Message::ViewOpener(timeouts) => self.mutate_timeouts(timeouts),
+            Message::TimeoutCertificate(timeouts) => self.mutate_timeouts(timeouts),
             Message::Certificate(certificate) => self.mutate_certificate(certificate),
             Message::Complaint { epoch, through_view: view }
             | Message::HandoverGrant { epoch, through_view: view, .. }

@@ -131,8 +131,10 @@ impl LyingServer {
                 self.forge_certificate(certificate);
             }
         }
-        if let Some(opener) = response.view_opener.as_mut().filter(|_| self.context.random.random_bool(0.3)) {
-            Arc::make_mut(opener).view = HUGE_CLAIM;
+        if let Some(timeout_certificate) =
+            response.timeout_certificate.as_mut().filter(|_| self.context.random.random_bool(0.3))
+        {
+            Arc::make_mut(timeout_certificate).view = HUGE_CLAIM;
         }
         self.falsify_progress(&mut response.progress);
     }

@@ -7,7 +7,7 @@ mod tally;
 
 pub use block_ref::BlockRef;
 use meridel_types::{Membership, VoterIndex};
-pub use signer::{Basis, DurableState, Fence, Signer, SignerRefusal};
+pub use signer::{DurableState, Fence, Signer, SignerRefusal, VerifiedJustification};
 pub use tally::{Recorded, Tally, TimeoutTally};
 
 /// Leaders rotate by view. The epoch shifts the order, so that no voter leads every epoch first.

@@ -34,7 +34,7 @@ pub struct DurableState {
 
 /// Why the first block of a view above 0 may extend its parent.
 #[derive(Clone, Debug)]
-pub struct Basis {
+pub struct VerifiedJustification {
     pub timeouts: Verified<TimeoutCertificate>,
     /// `None` stands for the epoch's genesis.
     pub parent: Option<Verified<Certificate>>,
@@ -56,7 +56,9 @@ pub enum SignerRefusal {
     TimedOut,
     #[error("this node has signed a statement of this kind at this height or above")]
     AlreadySigned,
-    #[error("the block extends neither the previous vote, nor a certificate of its view, nor its basis")]
+    #[error(
+        "the block extends neither the previous vote, nor a certificate of its view, nor its justification"
+    )]
     Unjustified,
     #[error("the state that the signature vouches for is not on disk")]
     NotDurable,
@@ -324,13 +326,13 @@ impl Signer {
         &mut self,
         header: &Header,
         parent: &BlockRef,
-        basis: Option<&Basis>,
+        justification: Option<&VerifiedJustification>,
     ) -> Result<SignedStatement, SignerRefusal> {
         let is_certified_in_view =
             *parent == self.highest && *parent != self.genesis && parent.get_rank().view == self.view;
         let is_justified = match &self.signed.prepared {
             Some(prepared) => prepared == parent,
-            None => self.can_start_view(parent, basis),
+            None => self.can_start_view(parent, justification),
         };
         require(
             parent.is_valid_child(header) && (is_justified || is_certified_in_view),
@@ -343,8 +345,8 @@ impl Signer {
     }
 
     /// Consensus rule 5: the first block of a view extends the highest rank among its timeouts.
-    fn can_start_view(&self, parent: &BlockRef, basis: Option<&Basis>) -> bool {
-        let Some(Basis { timeouts, parent: certificate }) = basis else {
+    fn can_start_view(&self, parent: &BlockRef, justification: Option<&VerifiedJustification>) -> bool {
+        let Some(VerifiedJustification { timeouts, parent: certificate }) = justification else {
             return self.view == 0 && *parent == self.genesis;
         };
         let is_certified = match certificate {

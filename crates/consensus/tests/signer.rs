@@ -2,7 +2,7 @@ mod support;
 
 use std::sync::{Arc, Mutex};
 
-use meridel_consensus::{Basis, BlockRef, DurableState, Fence, Signer, SignerRefusal};
+use meridel_consensus::{BlockRef, DurableState, Fence, Signer, SignerRefusal, VerifiedJustification};
 use meridel_types::{
     Error, ErrorCode, ExternalKey, Hash, Header, KeyHandle, PublicKey, Rank, SecretKey, Signature,
     SignedStatement,
@@ -17,9 +17,11 @@ fn vote_on_genesis(
     signer: &mut Signer,
     header: &Header,
 ) -> Result<SignedStatement, SignerRefusal> {
-    let basis =
-        Basis { timeouts: fixture.certify_timeouts(signer.get_view() - 1, Rank::default()), parent: None };
-    signer.sign_prepare(header, &fixture.genesis, Some(&basis))
+    let justification = VerifiedJustification {
+        timeouts: fixture.certify_timeouts(signer.get_view() - 1, Rank::default()),
+        parent: None,
+    };
+    signer.sign_prepare(header, &fixture.genesis, Some(&justification))
 }
 
 fn cross_boundary(fixture: &Fixture, signer: &Signer, kind: StatementKind, header: Header) -> Option<Signer> {
@@ -161,11 +163,14 @@ fn the_first_vote_of_a_view_extends_the_highest_rank_of_the_timeouts_that_opened
     let earlier = build_child(&fixture.genesis, VIEW - 1, 0);
     let (parent, certificate) = (BlockRef::from_header(&earlier), fixture.certify_block(Prepare, earlier));
     let cast_vote = |parent: &BlockRef, timeout_view, certificate| {
-        let basis = Basis {
+        let justification = VerifiedJustification {
             timeouts: fixture.certify_timeouts(timeout_view, earlier.get_rank()),
             parent: certificate,
         };
-        fixture.build_signer(0).sign_prepare(&build_child(parent, VIEW, 0), parent, Some(&basis)).map(drop)
+        fixture
+            .build_signer(0)
+            .sign_prepare(&build_child(parent, VIEW, 0), parent, Some(&justification))
+            .map(drop)
     };
     assert_eq!(cast_vote(&fixture.genesis, VIEW - 1, None), Err(SignerRefusal::Unjustified));
     assert_eq!(cast_vote(&parent, VIEW - 1, None), Err(SignerRefusal::Unjustified));
@@ -227,7 +232,7 @@ fn a_fence_on_a_closing_state_and_its_data_loss_mark_carry_into_the_next_epoch()
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum DeviceState {
     Healthy,
-    /// It looks available, and the call times out.
+    /// The key looks available, and the call times out.
     Late,
     Unavailable,
 }

@@ -11,7 +11,7 @@ use crate::{NetworkEvent, connection::Connection, frame::SendQueue, link::Link};
 #[derive(Default)]
 pub(crate) struct ChannelState {
     pub connection: Option<Box<Connection>>,
-    /// It also fills while only the other channel is connected, because the peer may already have both.
+    /// The queue also fills while only the other channel is connected, because the peer may already have both.
     pub queue: SendQueue,
     pub is_flush_scheduled: bool,
     /// Nothing is read before this time, also on a later connection.

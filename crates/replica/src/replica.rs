@@ -73,9 +73,9 @@ pub struct Replica<S> {
     pub(crate) pacing: Pacing,
     pub(crate) packets: Packets,
     pub(crate) bulk: Bulk,
-    /// It has no effect above 64 voters.
+    /// `has_lanes` ignores this flag above `MAX_VOTERS_WITH_LANES`.
     pub(crate) are_lanes_selected: bool,
-    /// What the peers have last been told about it.
+    /// The value of `takes_lane_data` that the peers have last been told.
     pub(crate) has_taken_lane_data: bool,
     pub(crate) deferred: Deferred,
     pub(crate) catch_up: CatchUp,
@@ -164,7 +164,7 @@ impl<S: Store> Replica<S> {
     pub fn handle_message(&mut self, now: Now, sender: BankId, message: Message) {
         self.run_step(now, |replica| {
             let Some(peer) = replica.peers.by_bank.get_mut(&sender) else { return Ok(()) };
-            if now.monotonic_us < peer.muted_until_us {
+            if now.monotonic_us < peer.banned_until_us {
                 return Ok(());
             }
             peer.silent_since_us = None;
@@ -271,7 +271,7 @@ impl<S: Store> Replica<S> {
                 return self.handle_certificate(sender, certificate);
             }
             Message::Aggregate(aggregate) => self.handle_aggregate(sender, aggregate)?,
-            Message::ViewOpener(timeouts) => self.handle_view_opener(sender, timeouts)?,
+            Message::TimeoutCertificate(timeouts) => self.handle_timeout_certificate(sender, timeouts)?,
             Message::Complaint { through_view, .. } => self.handle_complaint(sender, *through_view),
             Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
             Message::HandoverRequest { fence, .. } => self.handle_handover_request(sender, *fence),

@@ -42,7 +42,7 @@ pub(crate) struct EpochState {
     /// The certificate on `signer.get_highest()`. Its block is held or committed.
     pub highest: Option<Verified<Certificate>>,
     /// The timeouts that opened the current view, unless `highest` did.
-    pub opener: Option<Verified<TimeoutCertificate>>,
+    pub timeout_certificate: Option<Verified<TimeoutCertificate>>,
     pub tally: Tally,
     pub timeouts: TimeoutTally,
     pub complaints: BTreeMap<VoterIndex, Complaint>,
@@ -68,7 +68,7 @@ impl EpochState {
             pending_keys: Default::default(),
             signer,
             highest: None,
-            opener: None,
+            timeout_certificate: None,
             tally: Tally::default(),
             timeouts: TimeoutTally::default(),
             complaints: BTreeMap::new(),

@@ -83,7 +83,7 @@ impl MessageKind {
             Message::Complaint { .. } | Message::HandoverGrant { .. } | Message::HandoverRequest { .. } => {
                 MessageKind::Complaint
             }
-            Message::Timeout(_) | Message::ViewOpener(_) => MessageKind::Timeout,
+            Message::Timeout(_) | Message::TimeoutCertificate(_) => MessageKind::Timeout,
             Message::Forward { .. }
             | Message::Handoff { .. }
             | Message::LaneData(_)

@@ -102,7 +102,7 @@ pub fn describe_message(message: &Message) -> String {
             format!("SyncRequest {} {}", request.id, describe_progress(&request.progress))
         }
         Message::SyncResponse(response) => format!(
-            "SyncResponse {} links={} snapshot={:?} pages={} blocks={} certificates={} opener={:?} {}",
+            "SyncResponse {} links={} snapshot={:?} pages={} blocks={} certificates={} timeout_certificate={:?} {}",
             response.id,
             response.links.len(),
             response.snapshot.as_ref().map(|snapshot| describe_certificate(&snapshot.certificate)),
@@ -111,7 +111,7 @@ pub fn describe_message(message: &Message) -> String {
             join(response.commit.iter().chain(&response.highest), |certificate| describe_certificate(
                 certificate
             )),
-            response.view_opener.as_ref().map(|timeouts| timeouts.view),
+            response.timeout_certificate.as_ref().map(|timeouts| timeouts.view),
             describe_progress(&response.progress),
         ),
         Message::EntryResponse(range) => {
@@ -167,7 +167,7 @@ pub fn describe_message(message: &Message) -> String {
         ),
         Message::Aggregate(_)
         | Message::Complaint { .. }
-        | Message::ViewOpener(_)
+        | Message::TimeoutCertificate(_)
         | Message::HandoverRequest { .. }
         | Message::HandoverGrant { .. }
         | Message::EntryRequest(_)

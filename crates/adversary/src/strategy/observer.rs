@@ -116,7 +116,7 @@ impl Observer {
                     batches.iter().for_each(|read| self.record_batch(&read.batch));
                 }
             }
-            Message::ViewOpener(timeouts) => self.enter_view(now, timeouts.epoch, timeouts.view + 1),
+            Message::TimeoutCertificate(timeouts) => self.enter_view(now, timeouts.epoch, timeouts.view + 1),
             Message::Timeout(timeout) if timeout.statement.epoch == self.progress.epoch => {
                 let senders = self.timeout_senders.entry(timeout.statement.view).or_default();
                 senders.insert(sender);

@@ -183,7 +183,7 @@ fn store_pages(genesis: &Arc<Genesis>, node: &Node, peer: BankId, pages: mpsc::R
             proposals: Vec::new(),
             commit: None,
             highest: None,
-            view_opener: None,
+            timeout_certificate: None,
             progress,
         };
         replica.handle_message(now, peer, Message::SyncResponse(Arc::new(response)));

@@ -3,7 +3,7 @@
 
 use std::{hash::Hash, sync::Arc};
 
-use meridel_consensus::{Basis, Fence, Signer};
+use meridel_consensus::{Fence, Signer, VerifiedJustification};
 use meridel_types::{Rank, StatementKind, VotingSecretKey};
 
 use super::{
@@ -126,8 +126,8 @@ impl Voter {
         }
         let timeouts = (0..universe.subjects.len()).filter_map(|id| universe.find_timeouts(id));
         timeouts
-            .filter(|opener| opener.view + 1 == synced.view)
-            .for_each(|opener| signer.adopt_timeouts(opener));
+            .filter(|timeout_certificate| timeout_certificate.view + 1 == synced.view)
+            .for_each(|timeout_certificate| signer.adopt_timeouts(timeout_certificate));
         synced.timed_out_view.into_iter().for_each(|view| signer.begin_timeout(view));
         signer.set_data_loss(disk == Disk::Empty);
         Self {
@@ -219,8 +219,8 @@ impl Voter {
         let genesis = universe.epochs[block.epoch_index].genesis;
         let parent = block.parent.map_or(genesis, |index| universe.blocks[index].reference);
         let output = Some(compute_subject_id(block_index, StatementKind::Prepare));
-        let sign_prepare = |basis: Option<&Basis>| {
-            self.try_signing(|signer| signer.sign_prepare(&block.header, &parent, basis))
+        let sign_prepare = |justification: Option<&VerifiedJustification>| {
+            self.try_signing(|signer| signer.sign_prepare(&block.header, &parent, justification))
         };
         if let Some(next) = sign_prepare(None) {
             return steps.push(build_step([None; 2], output, next));
@@ -232,7 +232,7 @@ impl Voter {
                 let parent = parent_id
                     .and_then(|id| universe.find_block(id))
                     .map(|(_, certificate)| certificate.clone());
-                let next = sign_prepare(Some(&Basis { timeouts: timeouts.clone(), parent }));
+                let next = sign_prepare(Some(&VerifiedJustification { timeouts: timeouts.clone(), parent }));
                 steps.extend(next.map(|next| build_step([Some(id), parent_id], output, next)));
             }
         }

@@ -22,7 +22,7 @@ use crate::{
 /// Signatures are verified together, in chunks that bound the work that a forgery wastes.
 const CHUNK_LENGTH: usize = 256;
 /// An honest peer too can send an invalid item, just after a key or the voters have changed.
-const MUTE_US: u64 = 500_000;
+const BAN_US: u64 = 500_000;
 /// Well above what a correct node sends, and what takes the voting thread a few milliseconds.
 const MAX_FORWARD_BYTES: usize = 512 << 10;
 /// A larger batch that a lane carries already is not handed off.
@@ -54,8 +54,8 @@ impl Admission {
     }
 }
 
-/// Returns the index into `Peer::items_muted_until_us`.
-fn get_mute_index(item: &Item) -> usize {
+/// Returns the index into `Peer::items_banned_until_us`.
+fn get_ban_index(item: &Item) -> usize {
     matches!(item, Item::Batch(_)).into()
 }
 
@@ -158,11 +158,11 @@ impl<S: Store> Replica<S> {
     /// Covers every item but a client's batch, which the outbox holds.
     fn has_capacity(&self, origin: Origin, item: &Item) -> bool {
         let now_us = self.now.monotonic_us;
-        let is_muted = |bank| {
+        let is_banned = |bank| {
             self.peers
                 .by_bank
                 .get(&bank)
-                .is_some_and(|peer| now_us < peer.items_muted_until_us[get_mute_index(item)])
+                .is_some_and(|peer| now_us < peer.items_banned_until_us[get_ban_index(item)])
         };
         let has_inline_capacity = |bank, duty| {
             let work = Work::Item(item.clone());
@@ -172,7 +172,7 @@ impl<S: Store> Replica<S> {
             (Origin::Client(_), _) => has_inline_capacity(self.config.bank, Duty::Own),
             (Origin::Handoff(bank), Item::Batch(batch)) => {
                 let class = SizeClass::from_batch(batch);
-                !is_muted(bank)
+                !is_banned(bank)
                     && match self.has_lanes() {
                         // This node may have lost its vote since the handoff arrived.
                         true => self.lanes.is_active() && self.carrier.has_capacity(bank, class, now_us),
@@ -185,7 +185,7 @@ impl<S: Store> Replica<S> {
             }
             (Origin::Handoff(_), _) => false,
             (Origin::Forward(bank, duty), _) => {
-                !is_muted(bank)
+                !is_banned(bank)
                     && (duty == Duty::Watched || self.is_leader())
                     && has_inline_capacity(bank, duty)
             }
@@ -273,7 +273,7 @@ impl<S: Store> Replica<S> {
             Origin::Client(id) => self.respond(id, Response::Error(error)),
             Origin::Handoff(bank) | Origin::Forward(bank, _) => {
                 if let Some(peer) = self.peers.by_bank.get_mut(&bank).filter(|_| !depends_on_time) {
-                    peer.items_muted_until_us[get_mute_index(item)] = self.now.monotonic_us + MUTE_US;
+                    peer.items_banned_until_us[get_ban_index(item)] = self.now.monotonic_us + BAN_US;
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridel_consensus::Basis;
+use meridel_consensus::VerifiedJustification;
 use meridel_types::{BankId, Header, Item, Payload, SignedBatch};
 
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
 
 /// A member without a vote gets whole blocks from one voter, which changes after this many.
 const BLOCKS_PER_FEEDER: u64 = 1024;
-/// It gets none beyond this many above the commit that it has last reported.
+/// A member without a vote gets no block beyond this many above the commit that it has last reported.
 const FEED_WINDOW: u64 = 32;
 
 impl<S: Store> Replica<S> {
@@ -46,21 +46,23 @@ impl<S: Store> Replica<S> {
         if is_early {
             return Ok(Disposition::Deferred);
         }
-        let Ok(basis) = self.adopt_justification(sender, proposal)? else { return Ok(Disposition::Done) };
+        let Ok(justification) = self.adopt_justification(sender, proposal)? else {
+            return Ok(Disposition::Done);
+        };
         let free_bytes =
             MAX_BLOCK_BYTES.saturating_sub(proposal.payload.compute_encoded_length() + MAX_BLOCK_BYTES / 8);
         if !self.lanes.are_ranges_bounded(&cut.ranges, free_bytes as u64)
             || !self.has_leader_signature(proposal)
         {
-            self.mute_peer(sender, "the cut is too large, or does not match its signature");
+            self.ban_peer(sender, "the cut is too large, or does not match its signature");
             return Ok(Disposition::Done);
         }
         self.record_leader_statement(proposal);
         self.lanes.record_cut(&cut.ranges);
-        if basis.is_some() {
+        if justification.is_some() {
             self.record_first_cut(header.view);
         }
-        self.pulls.insert_cut(key, Arc::clone(cut), basis, self.now.monotonic_us);
+        self.pulls.insert_cut(key, Arc::clone(cut), justification, self.now.monotonic_us);
         if header.view == self.view.number {
             self.pacing.record_grant(cut.credit_bytes);
             self.view.commit_timer.record_proposal(self.now.monotonic_us);
@@ -74,14 +76,14 @@ impl<S: Store> Replica<S> {
             let is_empty = cut.ranges.is_empty() && cut.proposal.payload.is_empty();
             self.can_attach_header(&cut.proposal.header, is_empty)
         });
-        let Some((key, cut, basis, contents)) = found else { return Ok(false) };
+        let Some((key, cut, justification, contents)) = found else { return Ok(false) };
         let Proposal { header, payload: inline, .. } = &cut.proposal;
         let (parent_key, time_ms) = (get_parent_key(header), header.ledger.time_ms);
-        let assembly = match self.is_cut_well_formed(&cut, basis.is_some()) {
+        let assembly = match self.is_cut_well_formed(&cut, justification.is_some()) {
             true => assemble_child(&self.chain, &self.store, parent_key, time_ms, &inline.items, &contents)?,
             false => None,
         };
-        self.finish_cut(key, &cut, basis, contents, assembly)?;
+        self.finish_cut(key, &cut, justification, contents, assembly)?;
         Ok(true)
     }
 
@@ -102,7 +104,7 @@ impl<S: Store> Replica<S> {
         &mut self,
         key: BlockKey,
         cut: &Cut,
-        basis: Option<Basis>,
+        justification: Option<VerifiedJustification>,
         contents: Vec<RangeContent>,
         assembly: Option<Assembly>,
     ) -> Fallible {
@@ -125,7 +127,7 @@ impl<S: Store> Replica<S> {
         } else {
             let proposal =
                 Proposal { payload, justification: cut.proposal.justification.clone(), ..cut.proposal };
-            self.store_assembled_block(&Arc::new(proposal), basis, assembly, contents)?;
+            self.store_assembled_block(&Arc::new(proposal), justification, assembly, contents)?;
         }
         Ok(())
     }
@@ -133,7 +135,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn store_assembled_block(
         &mut self,
         proposal: &Arc<Proposal>,
-        basis: Option<Basis>,
+        justification: Option<VerifiedJustification>,
         assembly: Assembly,
         contents: Vec<RangeContent>,
     ) -> Fallible {
@@ -153,7 +155,7 @@ impl<S: Store> Replica<S> {
         let skipped_bytes = skipped.iter().map(|(batch, ..)| batch.get_encoded_length()).sum();
         self.store_block(
             proposal,
-            basis,
+            justification,
             assembly.executed,
             Some((BlockLanes { held_ranges, skipped, skipped_bytes }, contents)),
         )
@@ -183,7 +185,7 @@ impl<S: Store> Replica<S> {
                 .chain(payload.read_markers.iter().map(compute_marker_key))
                 .for_each(|key| self.inline_work.mark_ordered(&key));
         }
-        if block.basis.is_some() {
+        if block.justification.is_some() {
             self.follow_branch(key)
         } else {
             self.lanes.record_ordered(block.get_held_ranges())
@@ -236,7 +238,7 @@ impl<S: Store> Replica<S> {
         };
         let batches = Vec::from_iter(ranges.iter().flat_map(|(_, batches)| batches));
         if !ranges.iter().all(is_bounded) || !self.find_forged_batches(&batches).is_empty() {
-            return self.mute_peer(sender, "a pulled range has another length, or has a forged batch");
+            return self.ban_peer(sender, "a pulled range has another length, or has a forged batch");
         }
         if !ranges.is_empty() || response.ranges.is_empty() {
             self.pulls.insert_ranges((response.height, response.hash), sender, ranges);

@@ -11,7 +11,7 @@ struct Flow<T> {
     cost_per_byte: u64,
 }
 
-/// It keeps a small record for every key that it has seen, so keys must come from a bounded set.
+/// The queue keeps a small record for every key that it has seen, so keys must come from a bounded set.
 #[derive(Debug)]
 pub(crate) struct FairQueue<K, T> {
     flows: BTreeMap<K, Flow<T>>,

@@ -9,7 +9,7 @@ use meridel_types::{BankId, Hash, Item, compute_proof_key};
 
 use crate::{Work, peers::rate_limit::RateLimit};
 
-/// Of each source, for proofs and motions.
+/// The limit for the proofs and motions of each source.
 const MAX_GOVERNANCE_BYTES: usize = 1 << 20;
 /// A node folds further reads into its next marker.
 const OWN_MARKER_INTERVAL_US: u64 = 5_000;

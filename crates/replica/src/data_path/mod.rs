@@ -50,7 +50,7 @@ const NEAR_HANDOFF_SPACING_US: u64 = 4_000;
 /// Without lanes, a node hands off to the leader at most twice for each block.
 const HANDOFF_SPACING_PER_VOTER_US: u64 = 75;
 /// On a local network a handoff costs a hop and a verification, and gains nothing until the own lane is saturated.
-const LOCAL_HANDICAP_BYTES: u64 = 512 << 10;
+const LOCAL_PENALTY_BYTES: u64 = 512 << 10;
 const MAX_HANDOFF_BYTES: usize = 256 << 10;
 /// What an invalid batch costs its owner beyond its bytes, for the signature checks that find it.
 const REJECTION_COST_BYTES: u64 = 16 << 10;
@@ -264,14 +264,13 @@ impl<S: Store> Replica<S> {
                 if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes(class)) };
             routes.push(self.outbox.build_own_route(class, grant_bytes, is_saturated));
         }
-        let handicap_bytes = if self.peers.is_wide_area() { 0 } else { LOCAL_HANDICAP_BYTES };
+        let penalty_bytes = if self.peers.is_wide_area() { 0 } else { LOCAL_PENALTY_BYTES };
         // The first of equal routes is chosen, and all origins start to hand off small batches at the same time.
         let first_index = self.find_voter(own_bank).filter(|_| class == SizeClass::Small).unwrap_or(0);
         for voter in (first_index..self.epoch.membership.get_voter_count()).chain(0..first_index) {
             let bank = self.epoch.get_bank(voter as _);
             if self.peers.is_connected(bank) {
-                let lane_bytes =
-                    self.lanes.count_unresolved_bytes(LaneId::new(voter, class)) + handicap_bytes;
+                let lane_bytes = self.lanes.count_unresolved_bytes(LaneId::new(voter, class)) + penalty_bytes;
                 routes.push(self.outbox.build_route(
                     bank,
                     class,

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use meridel_consensus::Basis;
+use meridel_consensus::VerifiedJustification;
 use meridel_types::{BankId, Hash, SignedBatch};
 
 use crate::{
@@ -37,11 +37,11 @@ const BURST_BYTES: u64 = 256 << 10;
 const SERVED_BYTES_PER_MS: u64 = 32;
 
 /// A cut with the batches of each of its ranges.
-type CompleteCut = (BlockKey, Arc<Cut>, Option<Basis>, Vec<RangeContent>);
+type CompleteCut = (BlockKey, Arc<Cut>, Option<VerifiedJustification>, Vec<RangeContent>);
 
 #[derive(Debug, Default)]
 struct MissingBlock {
-    cut: Option<(Arc<Cut>, Option<Basis>)>,
+    cut: Option<(Arc<Cut>, Option<VerifiedJustification>)>,
     pulled: Vec<(LaneRange, Vec<SignedBatch>)>,
     /// The cut is absent, or its ranges have not given the block.
     needs_whole: bool,
@@ -123,9 +123,15 @@ impl Pulls {
     }
 
     /// `cut` must have the leader's signature.
-    pub fn insert_cut(&mut self, key: BlockKey, cut: Arc<Cut>, basis: Option<Basis>, now_us: u64) {
+    pub fn insert_cut(
+        &mut self,
+        key: BlockKey,
+        cut: Arc<Cut>,
+        justification: Option<VerifiedJustification>,
+        now_us: u64,
+    ) {
         let block = self.missing.entry(key).or_default();
-        (block.cut, block.needs_whole) = (Some((cut, basis)), self.are_cuts_false);
+        (block.cut, block.needs_whole) = (Some((cut, justification)), self.are_cuts_false);
         block.known_us.get_or_insert(now_us);
     }
 
@@ -170,7 +176,7 @@ impl Pulls {
     /// Returns the first cut that `can_attach` and whose batches are all here.
     pub fn find_complete_cut(&self, lanes: &Lanes, can_attach: impl Fn(&Cut) -> bool) -> Option<CompleteCut> {
         self.missing.iter().filter(|(_, block)| !block.needs_whole).find_map(|(key, block)| {
-            let (cut, basis) = block.cut.as_ref().filter(|(cut, _)| can_attach(cut))?;
+            let (cut, justification) = block.cut.as_ref().filter(|(cut, _)| can_attach(cut))?;
             if block.list_absent_ranges(lanes).next().is_some() {
                 return None;
             }
@@ -187,13 +193,13 @@ impl Pulls {
             Some((
                 *key,
                 Arc::clone(cut),
-                basis.clone(),
+                justification.clone(),
                 cut.ranges.iter().map(find_content).collect::<Option<_>>()?,
             ))
         })
     }
 
-    /// Runs if the ranges have given another block. The owner, a source or the leader has lied, so nobody is muted.
+    /// Runs if the ranges have given another block. The owner, a source or the leader has lied, so nobody is banned.
     pub fn require_whole_block(&mut self, key: BlockKey) {
         if let Some(block) = self.missing.get_mut(&key) {
             block.needs_whole = true;

@@ -63,7 +63,7 @@ impl LaneRange {
 /// A proposal that names most of its payload.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
-    /// Its header is the block's, and its payload holds only the inline work.
+    /// The block's header, with a payload of only the inline work.
     pub proposal: Proposal,
     /// The parent's hash salts their checksums.
     pub ranges: Vec<LaneRange>,
@@ -125,7 +125,7 @@ pub struct PullRequest {
     pub ranges: Vec<LaneRange>,
 }
 
-/// It has no ranges if the sender refuses.
+/// A response has no ranges if the sender refuses.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PullResponse {
     pub height: u64,

@@ -252,7 +252,7 @@ pub struct SyncResponse {
     pub proposals: Vec<Arc<Proposal>>,
     pub commit: Option<Arc<Certificate>>,
     pub highest: Option<Arc<Certificate>>,
-    pub view_opener: Option<Arc<TimeoutCertificate>>,
+    pub timeout_certificate: Option<Arc<TimeoutCertificate>>,
     pub progress: Progress,
 }
 
@@ -312,7 +312,7 @@ pub enum Message {
     EntryResponse(Arc<EntryRange>),
     Aggregate(Box<Aggregate>),
     /// Sent by the collector of timeouts, unless its first block carries the certificate.
-    ViewOpener(Arc<TimeoutCertificate>),
+    TimeoutCertificate(Arc<TimeoutCertificate>),
     /// The sender supports the request of `requester`, whose budget of handovers pays for it.
     HandoverGrant {
         epoch: u64,
@@ -369,7 +369,7 @@ impl Message {
             Self::Vote(vote) => Some(vote.statement.epoch),
             Self::Certificate(certificate) => Some(certificate.header.epoch),
             Self::Aggregate(aggregate) => Some(aggregate.statement.epoch),
-            Self::ViewOpener(timeouts) => Some(timeouts.epoch),
+            Self::TimeoutCertificate(timeouts) => Some(timeouts.epoch),
             Self::Timeout(timeout) => Some(timeout.statement.epoch),
             Self::Complaint { epoch, .. }
             | Self::Handoff { epoch, .. }

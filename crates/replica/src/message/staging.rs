@@ -28,7 +28,7 @@ pub enum StagingMessage {
 /// A proposal that names its staged batches by hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StagedProposal {
-    /// Its header is the block's, and its payload lacks `batches`.
+    /// The block's header, with a payload that lacks `batches`.
     pub proposal: Proposal,
     /// Each with its index among the block's items, in ascending order.
     pub batches: Vec<(u32, Hash)>,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridel_consensus::{Basis, BlockRef};
+use meridel_consensus::{BlockRef, VerifiedJustification};
 use meridel_ledger::{BatchIndex, BatchRecords, ExecutedBlock, Ledger};
 use meridel_types::{BankId, BatchKey, BatchRecord, Certificate, Hash, Header, SignedBatch, Uetr, Verified};
 
@@ -33,7 +33,7 @@ pub(crate) struct Block {
     pub reference: BlockRef,
     /// Without its justification, whose size the leader's signature does not bound.
     pub proposal: Arc<Proposal>,
-    pub basis: Option<Basis>,
+    pub justification: Option<VerifiedJustification>,
     pub executed: ExecutedBlock,
     pub byte_count: usize,
     /// `None` if the block has arrived whole.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridel_consensus::Basis;
+use meridel_consensus::VerifiedJustification;
 use meridel_ledger::Unorderable;
 use meridel_types::{Header, Item, Payload};
 
@@ -49,7 +49,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn can_lead(&self) -> bool {
         self.epoch.signer.check_can_vote().is_ok()
             && !self.chain.is_detached()
-            && (self.view.number == 0 || self.epoch.opener.is_some())
+            && (self.view.number == 0 || self.epoch.timeout_certificate.is_some())
     }
 
     /// Proposes what the pacing allows, and returns when the block interval allows more.
@@ -77,8 +77,9 @@ impl<S: Store> Replica<S> {
             || SizeClass::ALL.iter().any(|class| self.carrier.has_batches(*class));
         let unprepared = list_unprepared_blocks(&self.chain, key, self.epoch.signer.get_highest().get_rank());
         // A view's empty first block does not hold up the work behind it.
-        let depth =
-            unprepared.filter(|block| block.basis.is_none() || !block.proposal.payload.is_empty()).count();
+        let depth = unprepared
+            .filter(|block| block.justification.is_none() || !block.proposal.payload.is_empty())
+            .count();
         (self.inline_work.get_count() > 0 || (has_batch && !ledger.is_halted()))
             && !ledger.is_closing()
             && (depth as u64) < self.choose_depth()
@@ -248,9 +249,10 @@ impl<S: Store> Replica<S> {
         self.view.last_skipped_bytes =
             assembly.skips.iter().map(|skip| skip.item.compute_encoded_length()).sum();
         let Ok(signed) = self.epoch.signer.sign_proposal(&header) else { return Ok(false) };
-        let opener = self.epoch.opener.clone().filter(|_| is_first);
-        let basis = opener.map(|timeouts| Basis { timeouts, parent: self.epoch.highest.clone() });
-        let justification = basis.as_ref().map(Justification::from);
+        let timeout_certificate = self.epoch.timeout_certificate.clone().filter(|_| is_first);
+        let verified = timeout_certificate
+            .map(|timeouts| VerifiedJustification { timeouts, parent: self.epoch.highest.clone() });
+        let justification = verified.as_ref().map(Justification::from);
         let routing = if self.uses_relays() { VoteRouting::Relays } else { VoteRouting::All };
         let proposal =
             Arc::new(Proposal { header, signature: signed.signature, routing, justification, payload });
@@ -258,7 +260,7 @@ impl<S: Store> Replica<S> {
         self.view.last_proposal = Some((compute_block_key(&header), self.now.monotonic_us));
         let is_descendant = self.chain.find_state(parent_key).is_some_and(|(_, ledger)| ledger.is_closing());
         self.count_event(if is_descendant { "proposed_closing_descendants" } else { "proposed_blocks" });
-        self.store_assembled_block(&proposal, basis, assembly, contents)?;
+        self.store_assembled_block(&proposal, verified, assembly, contents)?;
         Ok(true)
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridel_consensus::{Basis, BlockRef};
+use meridel_consensus::{BlockRef, VerifiedJustification};
 use meridel_ledger::ExecutedBlock;
 use meridel_types::{BankId, Header, Item, Rank, SignedBatch, SignedStatement, StatementKind};
 
@@ -23,8 +23,8 @@ pub(crate) const MAX_MARKER_COUNT: usize = 16 << 10;
 /// A node that has been given another block takes up to a second to learn of it.
 const KEPT_PROPOSAL_COUNT: usize = 1024;
 
-impl From<&Basis> for Justification {
-    fn from(Basis { timeouts, parent }: &Basis) -> Self {
+impl From<&VerifiedJustification> for Justification {
+    fn from(VerifiedJustification { timeouts, parent }: &VerifiedJustification) -> Self {
         Self { timeouts: timeouts.to_arc(), parent: parent.as_ref().map(|parent| parent.to_arc()) }
     }
 }
@@ -51,8 +51,8 @@ impl<S: Store> Replica<S> {
         if proposal.justification.is_none() && header.view > self.view.number {
             return Ok(Disposition::Deferred);
         }
-        if let Ok(basis) = self.adopt_justification(sender, proposal)? {
-            self.accept_proposal(sender, proposal, basis)?;
+        if let Ok(justification) = self.adopt_justification(sender, proposal)? {
+            self.accept_proposal(sender, proposal, justification)?;
         }
         Ok(Disposition::Done)
     }
@@ -131,21 +131,25 @@ impl<S: Store> Replica<S> {
         &mut self,
         sender: BankId,
         proposal: &Proposal,
-    ) -> Fallible<Result<Option<Basis>, ()>> {
+    ) -> Fallible<Result<Option<VerifiedJustification>, ()>> {
         let Some(justification) = &proposal.justification else { return Ok(Ok(None)) };
-        let Some(basis) = self.verify_justification(proposal, justification) else {
-            self.mute_peer(sender, "invalid justification");
+        let Some(justification) = self.verify_justification(proposal, justification) else {
+            self.ban_peer(sender, "invalid justification");
             return Ok(Err(()));
         };
         // A commit certificate waits for its own message, because it could end the epoch here.
-        if let Some(parent) = &basis.parent {
+        if let Some(parent) = &justification.parent {
             self.raise_highest(parent)?;
         }
-        self.adopt_opener(&basis.timeouts)?;
-        Ok(Ok(Some(basis)))
+        self.adopt_timeout_certificate(&justification.timeouts)?;
+        Ok(Ok(Some(justification)))
     }
 
-    fn verify_justification(&self, proposal: &Proposal, justification: &Justification) -> Option<Basis> {
+    fn verify_justification(
+        &self,
+        proposal: &Proposal,
+        justification: &Justification,
+    ) -> Option<VerifiedJustification> {
         let (header, membership) = (&proposal.header, &self.epoch.membership);
         // Any certificate on the same thing will do, so this node's own are not verified again.
         let parent = match &justification.parent {
@@ -160,13 +164,17 @@ impl<S: Store> Replica<S> {
             .map_or(*self.epoch.signer.get_genesis(), |parent| BlockRef::from_header(&parent.header));
         let is_sufficient =
             |view: u64, rank: Rank| header.view.checked_sub(1) == Some(view) && rank <= reference.get_rank();
-        let timeouts = match &self.epoch.opener {
-            Some(opener) if is_sufficient(opener.view, opener.get_highest_rank()) => opener.clone(),
+        let timeouts = match &self.epoch.timeout_certificate {
+            Some(timeout_certificate)
+                if is_sufficient(timeout_certificate.view, timeout_certificate.get_highest_rank()) =>
+            {
+                timeout_certificate.clone()
+            }
             _ => membership.verify_timeout_certificate(&justification.timeouts).ok()?,
         };
         (get_block_key(&reference) == get_parent_key(header)
             && is_sufficient(timeouts.view, timeouts.get_highest_rank()))
-        .then_some(Basis { timeouts, parent })
+        .then_some(VerifiedJustification { timeouts, parent })
     }
 
     /// Stores a block that passed `can_attach_block`, if it is valid.
@@ -174,13 +182,13 @@ impl<S: Store> Replica<S> {
         &mut self,
         sender: BankId,
         proposal: &Arc<Proposal>,
-        basis: Option<Basis>,
+        justification: Option<VerifiedJustification>,
     ) -> Fallible {
         if !self.admit_proposal(sender, proposal) {
             return Ok(());
         }
         let executed = execute_block(&self.chain, &self.store, proposal)?;
-        self.finish_proposal(sender, proposal, basis, executed)
+        self.finish_proposal(sender, proposal, justification, executed)
     }
 
     /// Runs the checks that precede execution, and returns true if `proposal` is new and passes them.
@@ -193,7 +201,7 @@ impl<S: Store> Replica<S> {
         let is_authentic = self.is_signed_by_leader(proposal)
             && (is_oversized || payload.build_read_tree().compute_root() == header.read_root);
         if !is_authentic {
-            self.mute_peer(sender, "the proposal does not match its signature");
+            self.ban_peer(sender, "the proposal does not match its signature");
             return false;
         }
         self.record_leader_statement(proposal);
@@ -211,7 +219,7 @@ impl<S: Store> Replica<S> {
         &mut self,
         sender: BankId,
         proposal: &Arc<Proposal>,
-        basis: Option<Basis>,
+        justification: Option<VerifiedJustification>,
         executed: Option<ExecutedBlock>,
     ) -> Fallible {
         let Some(executed) = executed else {
@@ -220,7 +228,7 @@ impl<S: Store> Replica<S> {
         };
         let byte_count = proposal.payload.compute_encoded_length() + size_of::<Proposal>();
         self.refund_peer(sender, Channel::Payload, byte_count);
-        self.store_block(proposal, basis, executed, None)
+        self.store_block(proposal, justification, executed, None)
     }
 
     /// `proposal` must have the leader's signature.
@@ -235,7 +243,7 @@ impl<S: Store> Replica<S> {
         self.view.has_invalid_proposal |= header.view == self.view.number;
         self.due.view_review = true;
         self.count_event("invalid_blocks");
-        self.mute_peer(sender, "invalid block");
+        self.ban_peer(sender, "invalid block");
     }
 
     pub(crate) fn has_leader_signature(&self, proposal: &Proposal) -> bool {
@@ -268,7 +276,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn store_block(
         &mut self,
         proposal: &Arc<Proposal>,
-        basis: Option<Basis>,
+        justification: Option<VerifiedJustification>,
         executed: ExecutedBlock,
         lanes: Option<(BlockLanes, Vec<RangeContent>)>,
     ) -> Fallible {
@@ -282,7 +290,7 @@ impl<S: Store> Replica<S> {
             None => Arc::clone(proposal),
         };
         if self.lanes.is_active() && !self.log.is_replaying {
-            let justification = basis.as_ref().map(Justification::from);
+            let justification = justification.as_ref().map(Justification::from);
             let copy = justification.map_or_else(
                 || Arc::clone(&stripped),
                 |justification| {
@@ -297,7 +305,7 @@ impl<S: Store> Replica<S> {
             byte_count,
             lanes,
             proposal: stripped,
-            basis,
+            justification,
             executed,
             received_us: self.pulls.remove_block(key).unwrap_or(self.now.monotonic_us),
             is_logged: self.log.is_replaying,

@@ -44,7 +44,8 @@ impl<S: Store> Replica<S> {
                 && ledger.is_under_current_rules(&block.proposal.payload.items)
                 && !block.executed.has_displaced_retry
                 && header.get_rank() > self.epoch.signer.get_highest().get_rank()
-                && let Ok(signed) = self.epoch.signer.sign_prepare(header, parent, block.basis.as_ref())
+                && let Ok(signed) =
+                    self.epoch.signer.sign_prepare(header, parent, block.justification.as_ref())
             {
                 self.send_vote(key, signed)?;
             }
@@ -248,7 +249,7 @@ impl<S: Store> Replica<S> {
                 self.send_message(recipients, Message::Certificate(certificate.to_arc()));
                 self.adopt_certificate(certificate)?;
             }
-            Err(error) => self.mute_peer(sender, &error.message),
+            Err(error) => self.ban_peer(sender, &error.message),
         }
         Ok(Disposition::Done)
     }

@@ -137,7 +137,7 @@ impl<S: Store> Replica<S> {
                 }
                 Err(invalid_voters) => {
                     votes.retain(|(voter, _)| !invalid_voters.contains(voter));
-                    self.mute_voters(invalid_voters, "invalid vote");
+                    self.ban_voters(invalid_voters, "invalid vote");
                 }
             }
         }
@@ -163,6 +163,6 @@ impl<S: Store> Replica<S> {
     /// Handles the senders of votes or aggregates whose signatures are invalid.
     pub(crate) fn reject_votes(&mut self, senders: Vec<VoterIndex>) {
         senders.iter().for_each(|sender| self.view.relaying.ban_relay(self.epoch.get_bank(*sender)));
-        self.mute_voters(senders, "invalid vote");
+        self.ban_voters(senders, "invalid vote");
     }
 }

@@ -171,11 +171,11 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// The votes that a muted relay collects would be ignored.
+    /// The votes that a banned relay collects would be ignored.
     fn can_relay(&self, bank: BankId) -> bool {
         self.epoch.membership.find_index(bank).is_some()
             && !self.view.relaying.banned_relays.contains(&bank)
-            && self.peers.by_bank.get(&bank).is_some_and(|peer| self.now.monotonic_us >= peer.muted_until_us)
+            && self.peers.by_bank.get(&bank).is_some_and(|peer| self.now.monotonic_us >= peer.banned_until_us)
     }
 
     /// Rotates among the voters of `group` that have lost the fewest votes.

@@ -187,7 +187,7 @@ impl<S: Store> Replica<S> {
         let is_silent = peer.silent_since_us.is_some_and(|since_us| now_us >= since_us + PING_TIMEOUT_US);
         match peer.reported_state {
             _ if !peer.is_connected => MemberState::Disconnected,
-            _ if is_silent || now_us < peer.muted_until_us => MemberState::Unresponsive,
+            _ if is_silent || now_us < peer.banned_until_us => MemberState::Unresponsive,
             None => MemberState::Unresponsive,
             Some(MemberState::Voting | MemberState::Observing) if peer.is_lagging => MemberState::Lagging,
             Some(state) => state,

@@ -22,7 +22,7 @@ const MAX_ACKNOWLEDGMENTS_BYTES: usize = 1_000;
 const MIN_ROUTINE_DATA_BYTES: usize = 100;
 const MIN_THROTTLE_US: u64 = 100_000;
 const RECEIVING_TIMEOUT_US: u64 = 1_000_000;
-/// Of the incomplete messages of all peers together.
+/// The limit for the incomplete messages of all peers together.
 const MAX_INCOMPLETE_BYTES: usize = 128 << 20;
 
 impl<S: Store> Replica<S> {

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// How long a peer is ignored after it sent something that no honest node sends.
-const MUTE_US: u64 = 2_000_000;
+const BAN_US: u64 = 2_000_000;
 /// A longer round of pings is sped up when round trips jump.
 const MAX_ROUND_MS: u64 = 2_000;
 /// A round trip has jumped if it is twice the previous sample, and exceeds twice the median by this much.
@@ -50,11 +50,11 @@ pub(crate) struct Peer {
     last_sample_us: Option<u64>,
     pub min_round_trip_us: Option<u64>,
     last_pong_id: u64,
-    pub muted_until_us: u64,
+    pub banned_until_us: u64,
     /// The peer has said that it is starting and far behind, so it cannot follow a view or lead.
     pub restoring_until_us: u64,
     /// For governance and for batches, so that a stale or forged proof does not hold up the batches of the peer's clients.
-    pub items_muted_until_us: [u64; 2],
+    pub items_banned_until_us: [u64; 2],
     pub sync_request_id: Option<u64>,
     pub sync_backoff: Backoff,
     /// The lowest bank at the peer's site, by its own account.
@@ -232,15 +232,15 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    pub(crate) fn mute_voters(&mut self, voters: Vec<VoterIndex>, reason: &str) {
-        voters.into_iter().for_each(|voter| self.mute_peer(self.epoch.get_bank(voter), reason));
+    pub(crate) fn ban_voters(&mut self, voters: Vec<VoterIndex>, reason: &str) {
+        voters.into_iter().for_each(|voter| self.ban_peer(self.epoch.get_bank(voter), reason));
     }
 
     /// Bounds the signature checks that a faulty peer can waste.
-    pub(crate) fn mute_peer(&mut self, bank: BankId, reason: &str) {
+    pub(crate) fn ban_peer(&mut self, bank: BankId, reason: &str) {
         if let Some(peer) = self.peers.by_bank.get_mut(&bank) {
-            tracing::warn!(peer = %bank, reason, "ignoring a peer for {} ms", MUTE_US / 1000);
-            peer.muted_until_us = self.now.monotonic_us + MUTE_US;
+            tracing::warn!(peer = %bank, reason, "ignoring a peer for {} ms", BAN_US / 1000);
+            peer.banned_until_us = self.now.monotonic_us + BAN_US;
             self.count_event("peers_muted");
         }
     }

@@ -34,7 +34,7 @@ pub(crate) enum Record {
     Block(Arc<Proposal>),
     Highest(Arc<Certificate>),
     Commit(Arc<Certificate>),
-    Opener(Arc<TimeoutCertificate>),
+    TimeoutCertificate(Arc<TimeoutCertificate>),
     Timeout {
         view: u64,
     },
@@ -217,7 +217,12 @@ impl<S: Store> Replica<S> {
         let records = logged_blocks
             .map(|block| Record::Block(Arc::clone(&block.proposal)))
             .chain(self.epoch.highest.as_ref().map(|certificate| Record::Highest(certificate.to_arc())))
-            .chain(self.epoch.opener.as_ref().map(|certificate| Record::Opener(certificate.to_arc())))
+            .chain(
+                self.epoch
+                    .timeout_certificate
+                    .as_ref()
+                    .map(|certificate| Record::TimeoutCertificate(certificate.to_arc())),
+            )
             .chain(self.epoch.signer.get_state().timed_out_view.map(|view| Record::Timeout { view }))
             .chain(self.build_table_record())
             .chain(member_proof.map(|proof| Record::MemberProof(Box::new(proof.clone()))))
@@ -417,7 +422,9 @@ impl<S: Store> Replica<S> {
                     .ok_or_else(|| build_error("commit"))?;
                 self.commit_block(Verified::assume_verified(certificate))?;
             }
-            Record::Opener(certificate) => self.adopt_opener(&Verified::assume_verified(certificate))?,
+            Record::TimeoutCertificate(certificate) => {
+                self.adopt_timeout_certificate(&Verified::assume_verified(certificate))?
+            }
             Record::Timeout { view } => self.epoch.signer.begin_timeout(view),
             Record::Page(page) => {
                 let executed = self.execute_page(&page)?;

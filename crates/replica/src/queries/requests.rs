@@ -108,7 +108,7 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    /// Its ledger is then as current as that of a node behind a queue, and the batches wait in the outbox.
+    /// A briefly detached node is as current as one behind a queue, so batches wait in the outbox.
     fn is_briefly_detached(&self) -> bool {
         self.chain.is_detached()
             && !self.chain.is_restoring

@@ -124,7 +124,7 @@ impl<S: Store> Replica<S> {
             // A node that keeps adopting certificates is only behind a queue, which a response would lengthen.
             if since_us
                 .is_some_and(|since_us| now_us >= since_us.max(self.view.relaying.certified_us) + delay_us)
-                && now_us >= peer.sync_backoff.until_us.max(peer.muted_until_us)
+                && now_us >= peer.sync_backoff.until_us.max(peer.banned_until_us)
                 // The response would wait behind an earlier one, or behind a staged batch.
                 && !((peer.sync_request_id.is_some() || !self.has_lanes()) && self.is_receiving_from(bank))
             {
@@ -215,7 +215,7 @@ impl<S: Store> Replica<S> {
         }
         for page in &response.pages {
             if let Err(error) = self.handle_page(sender, page)? {
-                self.mute_peer(sender, &error.message);
+                self.ban_peer(sender, &error.message);
                 return Ok(());
             }
         }
@@ -231,13 +231,17 @@ impl<S: Store> Replica<S> {
         {
             match self.epoch.membership.verify_certificate(highest) {
                 Ok(highest) => self.apply_certified_branch(sender, response, highest)?,
-                Err(error) => self.mute_peer(sender, &error.message),
+                Err(error) => self.ban_peer(sender, &error.message),
             }
         }
-        if let Some(opener) = response.view_opener.as_ref().filter(|opener| self.is_usable_opener(opener)) {
-            match self.epoch.membership.verify_timeout_certificate(opener) {
-                Ok(opener) => self.adopt_opener(&opener)?,
-                Err(error) => self.mute_peer(sender, &error.message),
+        if let Some(timeout_certificate) = response
+            .timeout_certificate
+            .as_ref()
+            .filter(|timeout_certificate| self.is_usable_timeout_certificate(timeout_certificate))
+        {
+            match self.epoch.membership.verify_timeout_certificate(timeout_certificate) {
+                Ok(timeout_certificate) => self.adopt_timeout_certificate(&timeout_certificate)?,
+                Err(error) => self.ban_peer(sender, &error.message),
             }
         }
         Ok(())

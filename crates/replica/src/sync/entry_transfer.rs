@@ -121,7 +121,7 @@ impl<S: Store> Replica<S> {
         let peers = self.peers.by_bank.iter().filter(|&(&bank, peer)| {
             peer.is_connected
                 && peer.progress.ledger_size >= size
-                && now_us >= peer.muted_until_us
+                && now_us >= peer.banned_until_us
                 && !self.is_receiving_from(bank)
                 && !(open_count > 0 && bank == self.epoch.find_leader(peer.progress.view))
         });
@@ -143,7 +143,7 @@ impl<S: Store> Replica<S> {
         if let Err(error) = range.verify(target) {
             if !range.entries.is_empty() {
                 self.count_event("invalid_entry_ranges");
-                self.mute_peer(sender, &error.message);
+                self.ban_peer(sender, &error.message);
             }
             self.fetcher.record_failure(sender);
             return Ok(());

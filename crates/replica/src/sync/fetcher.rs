@@ -53,7 +53,7 @@ struct Source {
 
 #[derive(Debug, Default)]
 pub(crate) struct Fetcher {
-    /// It stays until it is reached, so that a late response can still be verified.
+    /// The target stays until it is reached, so that a late response can still be verified.
     pub target: Option<Target>,
     pub next_request_us: u64,
     sources: BTreeMap<BankId, Source>,
@@ -61,7 +61,7 @@ pub(crate) struct Fetcher {
     buffered: BTreeMap<u64, EncodedEntries>,
     /// The mean in the last response.
     entry_bytes: Option<usize>,
-    /// It grows only while responses are quick, so a slow link holds few of them.
+    /// The window grows only while responses are quick, so a slow link holds few of them.
     window: usize,
     pub hedge_delay: HedgeDelay,
     /// The number of useful responses, and the time of the last.

@@ -23,11 +23,11 @@ pub(crate) struct PageRepair {
     /// The peer that supplied the first bytes of the current attempt. A rejection does not tell whose
     /// bytes were false, but a correct peer that holds all of them completes what it begins.
     first_supplier: Option<BankId>,
-    /// It stays the source while it supplies everything, so that liars spoil only their own turns.
+    /// A peer stays the source while it supplies everything, so that liars spoil only their own turns.
     source: Option<BankId>,
     /// When the open request was sent.
     sent_us: Option<u64>,
-    /// It doubles after a round of all peers in which a request expired.
+    /// The timeout doubles after a round of all peers in which a request expired.
     timeout: HedgeDelay,
     has_expiry: bool,
 }

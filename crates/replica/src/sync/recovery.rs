@@ -166,7 +166,7 @@ impl<S: Store> Replica<S> {
         {
             match self.check_witnesses(answer) {
                 Ok(is_loss_witnessed) => self.recovery.is_loss_witnessed |= is_loss_witnessed,
-                Err(error) => return self.mute_peer(sender, &error.message),
+                Err(error) => return self.ban_peer(sender, &error.message),
             }
             // The target must not move away under load, but a restart can take back an unsynced claim.
             let new_claim = Claim { progress: answer.progress, is_loss_accepted: answer.is_loss_accepted };

@@ -166,7 +166,7 @@ impl<S: Store> Replica<S> {
             proposals: Vec::new(),
             commit: None,
             highest: None,
-            view_opener: None,
+            timeout_certificate: None,
             progress: self.get_progress(),
         };
         let mut byte_count = 0;
@@ -248,7 +248,7 @@ impl<S: Store> Replica<S> {
             }
         }
         if !is_same_epoch || own.view > requester.view {
-            response.view_opener = self.epoch.opener.as_ref().map(Verified::to_arc);
+            response.timeout_certificate = self.epoch.timeout_certificate.as_ref().map(Verified::to_arc);
         }
     }
 }

@@ -10,7 +10,7 @@ const RECOVERY_STEP_US: u64 = 500_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Lateness {
-    /// It outlasts a view, so that the next of several faulty leaders has little tolerance left.
+    /// The sum outlasts a view, so that the next of several faulty leaders has little tolerance left.
     late_us: u64,
     is_overdue: bool,
     /// The time for which work has been on time without a pause.

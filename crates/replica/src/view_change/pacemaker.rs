@@ -24,11 +24,11 @@ const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
 /// The ledger is busy while blocks with entries commit at most this far apart, on average.
 const BUSY_INTERVAL_US: u64 = 100_000;
 /// Long enough to clear the backlog of the previous view change.
-const MIN_BUSY_TURN_US: u64 = 1_000_000;
+const MIN_BUSY_TERM_US: u64 = 1_000_000;
 /// Without lanes, the time in which a correct leader commits the work that it has been given.
-const TURN_TIMEOUT_COUNT: u64 = 4;
-/// A restarted voter waits for that turn, and a backoff does not fall while nothing commits, as in a halt.
-const MAX_EXTENDED_TURN_US: u64 = 2_000_000;
+const MIN_TERM_TIMEOUT_COUNT: u64 = 4;
+/// A restarted voter waits for the minimum term, and a backoff does not fall while nothing commits, as in a halt.
+const MAX_EXTENDED_TERM_US: u64 = 2_000_000;
 /// A view change takes about four round trips, so a shorter term would leave little time for blocks.
 const MIN_TERM_ROUND_TRIPS: u64 = 16;
 const BUSY_BLOCK_COUNT: u64 = 10;
@@ -41,7 +41,7 @@ pub(crate) struct Pacemaker {
     /// The last complaint that this node sent.
     pub own_complaint: Option<Complaint>,
     pub handovers: Handovers,
-    /// Of the timer for a commit, and of the one for waiting work.
+    /// The backoffs of the timer for a commit, and of the one for waiting work.
     pub commit_backoff: ViewBackoff,
     pub work_backoff: ViewBackoff,
     pub lateness: Lateness,
@@ -49,7 +49,7 @@ pub(crate) struct Pacemaker {
     failed_view_count: u64,
     /// How long each leader's last view has waited for its first cut, whose certificates take long on a slow link.
     first_cut_waits_us: BTreeMap<BankId, u64>,
-    /// Their median, so that one leader's late cut buys the next ones no time.
+    /// The median of `first_cut_waits_us`, so that one leader's late cut buys the next ones no time.
     first_cut_us: u64,
     previous_view_started_us: u64,
     /// When a timer of the current view expired.
@@ -73,7 +73,7 @@ impl Pacemaker {
 }
 
 impl<S: Store> Replica<S> {
-    /// It follows only what this node measures, so a leader cannot buy time with bytes.
+    /// The timeout follows only what this node measures, so a leader cannot buy time with bytes.
     pub(crate) fn compute_base_timeout_us(&self) -> u64 {
         let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
         // Pings show a new queue only after a round over all voters.
@@ -195,12 +195,12 @@ impl<S: Store> Replica<S> {
         let now_us = self.now.monotonic_us;
         let mut has_work = self.view.first_entry_us.is_some() || self.has_waiting_work();
         let is_busy = self.pacemaker.busy_until_us >= now_us + BUSY_BLOCK_COUNT * BUSY_INTERVAL_US;
-        let mut turn_us = if is_busy { MIN_BUSY_TURN_US } else { 0 }.max(self.compute_base_timeout_us());
+        let mut min_term_us = if is_busy { MIN_BUSY_TERM_US } else { 0 }.max(self.compute_base_timeout_us());
         // Without lanes a view's first block is empty, and after a failure the whole backlog is sent again.
         if !self.has_lanes() && (self.view.first_entry_us.is_none() || self.pacemaker.has_recent_failure()) {
             has_work |= self.view.commit_timer.is_running();
-            turn_us =
-                turn_us.max(MAX_EXTENDED_TURN_US.min(TURN_TIMEOUT_COUNT * self.compute_view_timeout_us()));
+            min_term_us = min_term_us
+                .max(MAX_EXTENDED_TERM_US.min(MIN_TERM_TIMEOUT_COUNT * self.compute_view_timeout_us()));
         }
         ViewSummary {
             number: self.view.number,
@@ -209,14 +209,14 @@ impl<S: Store> Replica<S> {
             fault_bound: self.epoch.membership.get_fault_bound().into(),
             term_us: 1000 * self.config.settings.leader_term_ms,
             // Many restarts thus share one handover, and batches commit between handovers.
-            has_had_turn: self.has_commit_of_view()
-                && (!has_work || now_us >= self.view.started_us + turn_us),
+            has_min_term_elapsed: self.has_commit_of_view()
+                && (!has_work || now_us >= self.view.started_us + min_term_us),
             is_busy,
         }
     }
 
     pub(crate) fn review_view(&mut self) -> Fallible {
-        self.build_opener()?;
+        self.build_timeout_certificate()?;
         if self.epoch.signer.get_index().is_none() {
             // Voters can watch only its small batches.
             if self.view.needs_handover && !self.has_lanes() {
@@ -398,10 +398,10 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool {
         let Some(peer) = self.peers.by_bank.get(&bank) else { return false };
-        // With more than f proofs waiting, skipping the guilty could skip every leader.
-        let is_guilty = self.inline_work.has_proof(bank)
+        // With more than f proofs waiting, skipping the accused could skip every leader.
+        let has_pending_proof = self.inline_work.has_proof(bank)
             && self.inline_work.get_proof_count() <= self.epoch.membership.get_fault_bound().into();
-        is_guilty
+        has_pending_proof
             || !peer.is_connected
             || self.now.monotonic_us < peer.restoring_until_us
             || peer.silent_since_us.is_some_and(|since_us| self.now.monotonic_us >= since_us + timeout_us)
@@ -449,15 +449,19 @@ impl<S: Store> Replica<S> {
     }
 
     /// Resets the view's state if the signer has entered a new view.
-    pub(crate) fn follow_view(&mut self, opener: Option<&Verified<TimeoutCertificate>>) {
+    pub(crate) fn follow_view(&mut self, timeout_certificate: Option<&Verified<TimeoutCertificate>>) {
         if self.epoch.signer.get_view() == self.view.number {
             return;
         }
         self.adjust_backoffs();
         self.pacemaker.previous_view_started_us = self.view.started_us;
         self.pacemaker.handovers.end_view(&self.summarize_view(), self.now.monotonic_us);
-        self.count_event(if opener.is_some() { "view_changes" } else { "views_entered_by_certificate" });
-        self.epoch.opener = opener.cloned();
+        self.count_event(if timeout_certificate.is_some() {
+            "view_changes"
+        } else {
+            "views_entered_by_certificate"
+        });
+        self.epoch.timeout_certificate = timeout_certificate.cloned();
         let block_budget = self.view.block_budget.build_successor();
         // If only a backlog has ended the view, smaller blocks would end the next one too.
         let had_timely_blocks = !self.view.has_commit_timer_expired

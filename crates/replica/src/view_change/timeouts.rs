@@ -64,11 +64,11 @@ impl<S: Store> Replica<S> {
     }
 
     /// Enters the next view if the collected timeouts allow it.
-    pub(crate) fn build_opener(&mut self) -> Fallible {
+    pub(crate) fn build_timeout_certificate(&mut self) -> Fallible {
         let highest_rank = self.epoch.signer.get_highest().get_rank();
         match self.epoch.timeouts.build_certificate(&self.epoch.membership, highest_rank) {
             Ok(Some(certificate)) => {
-                self.adopt_opener(&certificate)?;
+                self.adopt_timeout_certificate(&certificate)?;
                 if self.is_leader() {
                     self.send_complaint();
                 }
@@ -77,40 +77,43 @@ impl<S: Store> Replica<S> {
                     && !will_propose
                     && self.find_timeout_collector(certificate.view) == self.config.bank
                 {
-                    self.send_to_voters(Message::ViewOpener(certificate.to_arc()));
+                    self.send_to_voters(Message::TimeoutCertificate(certificate.to_arc()));
                     self.count_event("sent_view_openers");
                 }
             }
             Ok(None) => {}
             Err(voters) => {
-                self.mute_voters(voters, "invalid timeout");
+                self.ban_voters(voters, "invalid timeout");
                 self.due.view_review = true;
             }
         }
         Ok(())
     }
 
-    pub(crate) fn handle_view_opener(
+    pub(crate) fn handle_timeout_certificate(
         &mut self,
         sender: BankId,
-        opener: &Arc<TimeoutCertificate>,
+        timeout_certificate: &Arc<TimeoutCertificate>,
     ) -> Fallible {
-        if !self.is_usable_opener(opener) {
-            let (epoch, view) = (opener.epoch, opener.view.saturating_add(1));
+        if !self.is_usable_timeout_certificate(timeout_certificate) {
+            let (epoch, view) = (timeout_certificate.epoch, timeout_certificate.view.saturating_add(1));
             self.record_claim(sender, Progress { epoch, view, ..Progress::default() });
             return Ok(());
         }
-        match self.epoch.membership.verify_timeout_certificate(opener) {
-            Ok(opener) => self.adopt_opener(&opener)?,
-            Err(error) => self.mute_peer(sender, &error.message),
+        match self.epoch.membership.verify_timeout_certificate(timeout_certificate) {
+            Ok(timeout_certificate) => self.adopt_timeout_certificate(&timeout_certificate)?,
+            Err(error) => self.ban_peer(sender, &error.message),
         }
         Ok(())
     }
 
     /// Enters the view after that of `certificate`, if this node holds the block of its highest rank.
-    pub(crate) fn adopt_opener(&mut self, certificate: &Verified<TimeoutCertificate>) -> Fallible {
-        if self.is_usable_opener(certificate) {
-            self.append_record(&Record::Opener(certificate.to_arc()))?;
+    pub(crate) fn adopt_timeout_certificate(
+        &mut self,
+        certificate: &Verified<TimeoutCertificate>,
+    ) -> Fallible {
+        if self.is_usable_timeout_certificate(certificate) {
+            self.append_record(&Record::TimeoutCertificate(certificate.to_arc()))?;
             for voter in certificate.groups.iter().flat_map(|(_, votes)| votes.signers.iter()) {
                 self.epoch.witnesses[usize::from(voter)].timeouts = Some(certificate.to_arc());
             }
@@ -120,7 +123,7 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    pub(crate) fn is_usable_opener(&self, certificate: &TimeoutCertificate) -> bool {
+    pub(crate) fn is_usable_timeout_certificate(&self, certificate: &TimeoutCertificate) -> bool {
         certificate.epoch == self.epoch.membership.get_epoch()
             && certificate.view >= self.view.number
             && certificate.get_highest_rank() <= self.epoch.signer.get_highest().get_rank()

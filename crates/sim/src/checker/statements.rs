@@ -123,7 +123,7 @@ impl Checker {
             Message::Vote(_)
             | Message::Certificate(_)
             | Message::Timeout(_)
-            | Message::ViewOpener(_)
+            | Message::TimeoutCertificate(_)
             | Message::Ping { .. }
             | Message::Pong { .. }
             | Message::RecoveryAnswer(_)
@@ -223,12 +223,12 @@ impl Checker {
                     self.observe_certificate(certificate)?;
                 }
                 response
-                    .view_opener
+                    .timeout_certificate
                     .iter()
                     .try_for_each(|timeouts| self.observe_timeout_certificate(timeouts))?;
                 return Ok(Some(Trigger::SyncResponse));
             }
-            Message::ViewOpener(timeouts) => self.observe_timeout_certificate(timeouts)?,
+            Message::TimeoutCertificate(timeouts) => self.observe_timeout_certificate(timeouts)?,
             Message::EntryResponse(_) => return Ok(Some(Trigger::SyncResponse)),
             Message::Aggregate(_)
             | Message::Complaint { .. }

@@ -98,8 +98,11 @@ fn a_restart_costs_a_number_of_messages_that_is_linear_in_the_voters() -> TestRe
     let mut cluster = start_relayed_cluster(SignatureScheme::Ed25519)?;
     let view = cluster.get_status(0).view;
     let count = cluster.count_messages(|envelope| {
-        use Message::{Complaint, HandoverRequest, Timeout, ViewOpener};
-        matches!(envelope.message, Complaint { .. } | HandoverRequest { .. } | Timeout(_) | ViewOpener(_))
+        use Message::{Complaint, HandoverRequest, Timeout, TimeoutCertificate};
+        matches!(
+            envelope.message,
+            Complaint { .. } | HandoverRequest { .. } | Timeout(_) | TimeoutCertificate(_)
+        )
     });
     cluster.crash_node(20);
     cluster.start_node(20)?;

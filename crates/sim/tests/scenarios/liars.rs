@@ -257,12 +257,12 @@ fn a_leader_relays_nothing_through_a_peer_that_it_ignores() -> TestResult {
     cluster.start_and_settle()?;
     let (leader, relay) = (cluster.get_leader(), cluster.list_followers()[0]);
     cluster.declare_faulty(relay);
-    let opener = meridel_types::TimeoutCertificate {
+    let timeout_certificate = meridel_types::TimeoutCertificate {
         epoch: 0,
         view: cluster.get_status(leader).view,
         groups: Vec::new(),
     };
-    cluster.inject_copies(relay, &[leader], &Message::ViewOpener(opener.into()));
+    cluster.inject_copies(relay, &[leader], &Message::TimeoutCertificate(timeout_certificate.into()));
     cluster.wait_until("the leader ignores the relay", |cluster| {
         cluster.get_counter(leader, "peers_muted") > 0
     })?;

@@ -28,7 +28,7 @@ struct Split {
     partition: RuleId,
     handover_rule: RuleId,
     /// The certificate that opened the view of the batch.
-    opener: Message,
+    timeout_certificate: Message,
 }
 
 impl Split {
@@ -38,13 +38,14 @@ impl Split {
         cluster.start_and_settle()?;
         let (old_view, backup) = (cluster.get_status(LAGGING).view, cluster.copy_disk(REPLACED));
         let partition = cluster.isolate_nodes(&[LAGGING, twin]);
-        let opener = Rc::new(RefCell::new(None));
-        let newest_opener = Rc::clone(&opener);
+        let timeout_certificate = Rc::new(RefCell::new(None));
+        let newest_timeout_certificate = Rc::clone(&timeout_certificate);
         cluster.add_rule(RuleAction::Drop, move |envelope| {
             if let Some(proposal) = find_proposal(&envelope.message)
                 && let Some(justification) = &proposal.justification
             {
-                newest_opener.replace(Some(Message::ViewOpener(justification.timeouts.clone())));
+                newest_timeout_certificate
+                    .replace(Some(Message::TimeoutCertificate(justification.timeouts.clone())));
             }
             false
         });
@@ -68,8 +69,8 @@ impl Split {
         });
         let handover_rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::Complaint], &side);
         cluster.run_for(400 * MILLISECOND_US)?;
-        let opener = opener.take().expect("the view has a first block");
-        Ok(Self { cluster, twin, partition, handover_rule, opener })
+        let timeout_certificate = timeout_certificate.take().expect("the view has a first block");
+        Ok(Self { cluster, twin, partition, handover_rule, timeout_certificate })
     }
 
     fn start_replaced_node(&mut self) -> TestResult {
@@ -85,7 +86,11 @@ impl Split {
     /// The liar takes its side into the view of the committed batch, and proposes another one there.
     fn attempt_fork(&mut self) -> TestResult {
         for (sender, recipient) in [(self.twin, REPLACED), (self.twin, LAGGING), (LAGGING, self.twin)] {
-            self.cluster.inject_message(Envelope { sender, recipient, message: self.opener.clone() });
+            self.cluster.inject_message(Envelope {
+                sender,
+                recipient,
+                message: self.timeout_certificate.clone(),
+            });
         }
         self.cluster.submit_batch(LAGGING, "second");
         self.cluster.run_for(SECOND_US)?;
@@ -124,7 +129,7 @@ fn a_restart_with_the_data_loss_mark_waits_for_a_full_quorum_too() -> TestResult
 }
 
 #[test]
-fn an_old_disk_that_a_view_opener_reveals_after_the_fence_causes_no_fork() -> TestResult {
+fn an_old_disk_that_a_timeout_certificate_reveals_after_the_fence_causes_no_fork() -> TestResult {
     let mut split = Split::create(false)?;
     split.start_replaced_node()?;
     assert_eq!(split.get_state(), (NodePhase::Fenced, false));

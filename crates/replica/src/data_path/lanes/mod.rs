@@ -34,7 +34,7 @@ use crate::{
 pub(crate) const MAX_LARGE_BATCH_BYTES: usize = 2 << 20;
 /// An owner may always have this much beyond its ordered end, and the leader must order at this pace.
 pub(crate) const MIN_CREDIT_BYTES: u64 = 8 << 10;
-/// Of all lanes together.
+/// The limit for the credits of all lanes together.
 const MAX_TOTAL_BYTES: u64 = 8 << 20;
 /// An owner has at most this many times the largest credit uncommitted, and a receiver keeps twice that.
 const UNRESOLVED_CREDIT_COUNT: u64 = 4;

@@ -10,7 +10,7 @@ use meridel_types::BatchKey;
 use super::lane::Record;
 use crate::LaneId;
 
-/// It also bounds the cache by what the ledger orders in this time.
+/// The age limit also bounds the cache by what the ledger orders in this time.
 const MAX_AGE_US: u64 = 1_000_000;
 
 /// A lane, and the end of a record in it.

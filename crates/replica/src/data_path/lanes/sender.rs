@@ -57,9 +57,9 @@ pub(super) struct Sender {
     window: Window,
     /// A quorum has received the lane up to here.
     quorum_end: u64,
-    /// Its value when the window was last adjusted.
+    /// The value of `quorum_end` when the window was last adjusted.
     counted_end: u64,
-    /// When it last rose.
+    /// When `quorum_end` last rose.
     pub progress_us: u64,
     /// The end of what cuts have named, which every voter needs now.
     named_end: u64,

@@ -14,11 +14,11 @@ pub(super) const QUEUE_MEMORY_US: u64 = 500_000;
 const MIN_AVOIDANCE_US: u64 = 1_000_000;
 const MAX_AVOIDANCE_US: u64 = 64_000_000;
 /// How much shorter than the own lane a near one, and a far one, must be to get a batch.
-const NEAR_HANDICAP_BYTES: u64 = 15 << 10;
-const FAR_HANDICAP_BYTES: u64 = 25 << 10;
+const NEAR_PENALTY_BYTES: u64 = 15 << 10;
+const FAR_PENALTY_BYTES: u64 = 25 << 10;
 /// Among equal lanes, one that has never been late is chosen.
-const FAILED_HANDICAP_BYTES: u64 = 1 << 10;
-const SATURATED_HANDICAP_BYTES: u64 = 1 << 20;
+const FAILED_PENALTY_BYTES: u64 = 1 << 10;
+const SATURATED_PENALTY_BYTES: u64 = 1 << 20;
 /// Large batches take the other connection, so a status does not show that they have arrived.
 const MAX_OPEN_LARGE_BYTES: u64 = 64 << 10;
 
@@ -140,8 +140,7 @@ impl Carriers {
         grant_bytes: u64,
         is_saturated: bool,
     ) -> Route {
-        let cost_bytes =
-            self.get_open_bytes(bank, class) + u64::from(is_saturated) * SATURATED_HANDICAP_BYTES;
+        let cost_bytes = self.get_open_bytes(bank, class) + u64::from(is_saturated) * SATURATED_PENALTY_BYTES;
         Route { carrier: bank, cost_bytes, grant_bytes }
     }
 
@@ -166,13 +165,13 @@ impl Carriers {
             SizeClass::Small => (handoff_bytes.saturating_sub(state.in_flight_bytes), state.in_flight_bytes),
             SizeClass::Large => (handoff_bytes.min(MAX_OPEN_LARGE_BYTES.saturating_sub(open_bytes)), 0),
         };
-        let handicap_bytes = if is_near { NEAR_HANDICAP_BYTES } else { FAR_HANDICAP_BYTES }
-            + u64::from(state.avoidance.until_us > 0) * FAILED_HANDICAP_BYTES
-            + u64::from(is_saturated) * SATURATED_HANDICAP_BYTES;
+        let penalty_bytes = if is_near { NEAR_PENALTY_BYTES } else { FAR_PENALTY_BYTES }
+            + u64::from(state.avoidance.until_us > 0) * FAILED_PENALTY_BYTES
+            + u64::from(is_saturated) * SATURATED_PENALTY_BYTES;
         // A carrier that drops its handoffs has a short lane, but they stay open.
         Route {
             carrier: bank,
-            cost_bytes: open_bytes.max(lane_bytes + pending_bytes) + handicap_bytes,
+            cost_bytes: open_bytes.max(lane_bytes + pending_bytes) + penalty_bytes,
             grant_bytes,
         }
     }

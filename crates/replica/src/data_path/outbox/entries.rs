@@ -30,7 +30,7 @@ impl EntryId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum State {
-    /// Its predecessor does not allow it to leave yet. It takes no part of a window, and cannot be late.
+    /// The predecessor does not allow the batch to leave yet. The batch takes no part of a window, and cannot be late.
     Blocked,
     /// `clock_us` is on the clock of commits.
     Queued { clock_us: u64 },
@@ -81,7 +81,7 @@ pub(super) struct Debtor {
 #[derive(Debug, Default)]
 struct IdRecord {
     entry_count: usize,
-    /// Those without an `awaited_key`.
+    /// The number of entries without an `awaited_key`.
     orderable_count: usize,
     last_placed: Option<EntryId>,
 }

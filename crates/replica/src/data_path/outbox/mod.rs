@@ -33,7 +33,7 @@ const MAX_OTHER_BYTES: [usize; 2] = [1 << 20, 1 << 20];
 const MAX_ADMISSION_WAIT_US: [u64; 2] = [250_000, 1_000_000];
 /// One that has never left this node is itself refused after this many times as long.
 const MAX_WAIT_FACTOR: u64 = 3;
-/// Those waits count only while batches commit, so a view change refuses nothing.
+/// Waits for a lane count only while batches commit, so a view change refuses nothing.
 const MAX_COMMIT_GAP_US: u64 = 100_000;
 /// For this long after a debtor's backlog was over its limit, all time counts. Overload can end one view after another.
 const OVERLOAD_MEMORY_US: u64 = 3_000_000;
@@ -45,7 +45,7 @@ const MIN_CONGESTED_HANDOFF_BYTES: u64 = 4 << 10;
 const UNPROVEN_BLOCK_COUNT: u64 = 2;
 /// A placement is late once one that is this much younger, beyond the usual latency, has committed.
 const OVERTAKING_MARGIN_US: u64 = 40_000;
-/// That is no evidence while a backlog is this old: lanes then have queues, and a copy would lengthen them.
+/// Overtaking is no evidence while a backlog is this old: lanes then have queues, and a copy would lengthen them.
 const MAX_HEDGED_BACKLOG_US: u64 = 50_000;
 /// Without such evidence it gets this many view timeouts, for each started multiple of these bytes,
 /// and at least this long while lanes have queues.
@@ -62,7 +62,7 @@ const TIMEOUTS_PER_HALVING: u64 = 4;
 /// A scan visits every entry that lacks its predecessor.
 const ORPHAN_SCANS_PER_TIMEOUT: u64 = 4;
 /// Ranks an avoided route behind all others.
-const AVOIDED_HANDICAP_BYTES: u64 = 1 << 40;
+const AVOIDED_PENALTY_BYTES: u64 = 1 << 40;
 
 /// The state of one size class.
 #[derive(Debug, Default)]
@@ -446,7 +446,7 @@ impl Outbox {
         };
         let has_correct_route = routes.iter().filter(|route| !is_avoided(route)).count() > self.fault_bound;
         routes.retain_mut(|route| {
-            route.cost_bytes += u64::from(is_avoided(route)) * AVOIDED_HANDICAP_BYTES;
+            route.cost_bytes += u64::from(is_avoided(route)) * AVOIDED_PENALTY_BYTES;
             !is_avoided(route) || !has_correct_route || route.carrier == self.own_bank
         });
     }

@@ -12,7 +12,7 @@ pub fn compute_batch_hash(batch: &SignedBatch) -> Hash {
     crate::extend_hash(&Hash::ZERO, &batch.compute_signing_digest(), batch)
 }
 
-/// It lasts for one view. At a follower every batch is `Unchecked`.
+/// The state lasts for one view. At a follower every batch is `Unchecked`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum State {
     Unchecked,
@@ -24,7 +24,7 @@ pub(super) enum State {
     Proposed {
         height: u64,
     },
-    /// It has committed or has been refused. If it is still offered at `until_us`, it is checked again.
+    /// The batch has committed or has been refused. If it is still offered at `until_us`, it is checked again.
     Inactive {
         until_us: u64,
     },

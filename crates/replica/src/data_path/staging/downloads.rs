@@ -171,7 +171,7 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Their requesters would otherwise wait in proportion to the bytes that have arrived.
+    /// Without a refusal, the requesters would wait in proportion to the bytes that have arrived.
     pub(super) fn refuse_expired_responses(&mut self) {
         for requester in self.bulk.drop_expired_messages(self.now.monotonic_us) {
             if let Some(hash) = self.staging.sources.find_last_service(requester) {

@@ -29,7 +29,7 @@ use crate::{
 pub(crate) const MAX_UNSTAGED_BATCH_BYTES: usize = 64 << 10;
 /// For this many timeouts after a failed view every large batch is staged, because all origins repeat theirs at once.
 const NEW_VIEW_TIMEOUT_COUNT: u64 = 4;
-/// That does not apply to a batch of which a copy from every member stays within this size.
+/// `NEW_VIEW_TIMEOUT_COUNT` does not apply to a batch of which a copy from every member stays within this size.
 const MAX_REPEATED_BYTES: usize = 128 << 10;
 /// Of one origin, so that it cannot fill the leader's cache.
 const MAX_OFFERED_COUNT: usize = MAX_STAGED_COUNT / 2;

@@ -115,7 +115,7 @@ impl<S: Store> Replica<S> {
             Ok(None) => Ok(()),
             Err(error) => {
                 self.count_event("invalid_snapshots");
-                self.mute_peer(sender, &error.message);
+                self.ban_peer(sender, &error.message);
                 Ok(())
             }
         }

@@ -34,7 +34,7 @@ pub(crate) struct ViewSummary {
     pub fault_bound: usize,
     pub term_us: u64,
     /// The view has committed, and its leader has had the time to order the waiting work.
-    pub has_had_turn: bool,
+    pub has_min_term_elapsed: bool,
     pub is_busy: bool,
 }
 
@@ -92,7 +92,8 @@ impl Handovers {
             let budget = self.budgets.get(&grant.requester).copied().unwrap_or_default();
             let needs_total = view.is_leading && self.count_grants(grant) < 2 * view.fault_bound;
             let limit = if needs_total { budget.total } else { budget.confirmed };
-            view.has_had_turn && limit.can_pay(now_us, view.compute_cost_us(), view.compute_burst_us())
+            view.has_min_term_elapsed
+                && limit.can_pay(now_us, view.compute_cost_us(), view.compute_burst_us())
         };
         let requests =
             self.requests.iter().map(|(&requester, &through_view)| Grant { requester, through_view });

@@ -16,7 +16,7 @@ fn build_view(number: u64) -> ViewSummary {
         is_leading: false,
         fault_bound: FAULT_BOUND,
         term_us: TERM_US,
-        has_had_turn: true,
+        has_min_term_elapsed: true,
         is_busy: true,
     }
 }
@@ -77,9 +77,10 @@ fn a_leader_joins_2f_grants_whatever_earlier_leaders_claimed() {
 
 #[test]
 fn a_view_gets_its_turn_and_a_quiet_one_costs_less() {
-    for (has_had_turn, is_busy, expected) in [(false, false, false), (true, false, true), (true, true, false)]
+    for (has_min_term_elapsed, is_busy, expected) in
+        [(false, false, false), (true, false, true), (true, true, false)]
     {
-        let view = ViewSummary { has_had_turn, is_busy, ..build_view(3) };
+        let view = ViewSummary { has_min_term_elapsed, is_busy, ..build_view(3) };
         assert_eq!(is_granted(&mut end_views(&[1, 2, 3], 3), view, 0), expected);
     }
 }
