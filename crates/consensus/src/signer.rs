@@ -10,7 +10,7 @@ use meridel_types::{
     TimeoutStatement, Verified, VoteSignature, VoterIndex, VotingKeyHandle,
 };
 
-use crate::{BlockRef, compute_leader};
+use crate::{BlockRef, LeaderSchedule};
 
 /// The views in which an earlier run of this node may have signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -140,6 +140,10 @@ impl Signer {
             Fence::Set { .. } | Fence::Absent => signer.fence = Fence::Absent,
         }
         Some(signer)
+    }
+
+    pub fn get_leader_schedule(&self) -> LeaderSchedule {
+        LeaderSchedule::from_membership(&self.membership)
     }
 
     /// Returns a value that is equal for two signers only if they behave alike, for model checking.
@@ -314,7 +318,7 @@ impl Signer {
 
     /// Consensus rule 1: the leader signs at most one proposal for each height of its view.
     pub fn sign_proposal(&mut self, header: &Header) -> Result<SignedStatement, SignerRefusal> {
-        let leader = compute_leader(&self.membership, self.view);
+        let leader = self.get_leader_schedule().find_leader(self.view);
         require(self.get_index() == Some(leader), SignerRefusal::NotTheLeader)?;
         self.check_header(header, self.signed.proposal_height)?;
         self.signed.proposal_height = header.height;

@@ -261,7 +261,7 @@ impl ExternalKey for Device {
 #[test]
 fn statement_counts_as_signed_once_an_external_key_was_asked() {
     let fixture = Fixture::new();
-    let leader = meridel_consensus::compute_leader(&fixture.membership, VIEW);
+    let leader = meridel_consensus::LeaderSchedule::from_membership(&fixture.membership).find_leader(VIEW);
     let key = SecretKey::from_seed(fixture.get_keys(leader)[0].get_seed());
     let device = Arc::new(Device { key, state: Mutex::new(DeviceState::Healthy) });
     let keys: [VotingKeyHandle; 1] = [KeyHandle::External(device.clone())];

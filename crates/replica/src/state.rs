@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use meridel_consensus::{Signer, Tally, TimeoutTally, compute_leader};
+use meridel_consensus::{Signer, Tally, TimeoutTally};
 use meridel_ledger::Ledger;
 use meridel_types::{
     BankId, Certificate, MemberRecord, Membership, SignedStatement, TimeoutCertificate, Verified, VoterIndex,
@@ -88,7 +88,7 @@ impl EpochState {
     }
 
     pub fn find_leader_index(&self, view: u64) -> VoterIndex {
-        compute_leader(&self.membership, view)
+        self.signer.get_leader_schedule().find_leader(view)
     }
 
     pub fn collect_other_members(&self) -> Vec<BankId> {

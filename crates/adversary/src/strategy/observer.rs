@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use meridel_consensus::LeaderSchedule;
 use meridel_replica::{Cut, Message, Now, Progress, Proposal, Routed, SizeClass, Status, Work};
 use meridel_types::{BankId, Item, SignedBatch, api::NodeStatus};
 
@@ -26,8 +27,8 @@ pub struct Observer {
     /// The view may be ahead of the replica's, which lacks the blocks that a rule has changed.
     pub progress: Progress,
     pub view_start_us: u64,
-    /// The index in `voters` of the leader of view 0.
-    first_leader_index: u64,
+    /// `None` before the first status.
+    leader_schedule: Option<LeaderSchedule>,
     timeout_senders: BTreeMap<u64, BTreeSet<BankId>>,
     next_status_us: u64,
     pub newest_messages: BTreeMap<MessageKind, Message>,
@@ -52,7 +53,7 @@ impl Observer {
             fault_bound: 0,
             progress: Progress::default(),
             view_start_us: 0,
-            first_leader_index: 0,
+            leader_schedule: None,
             timeout_senders: BTreeMap::new(),
             next_status_us: 0,
             newest_messages: BTreeMap::new(),
@@ -78,11 +79,9 @@ impl Observer {
                 self.voters.iter().copied().filter(|bank| !self.coalition.contains_bank(*bank)).collect();
             self.progress = Progress { epoch: status.epoch, ..Progress::default() };
             (self.fault_bound, self.view_start_us) = (status.fault_bound.into(), now.monotonic_us);
+            self.leader_schedule = Some(LeaderSchedule::new(status.epoch, status.voter_count.into()));
             self.timeout_senders.clear();
         }
-        let voter_count = self.voters.len() as u64;
-        let leader_index = self.voters.iter().position(|bank| *bank == status.leader).unwrap_or(0) as u64;
-        self.first_leader_index = leader_index + voter_count - status.view % voter_count;
         (self.progress.ledger_size, self.progress.committed_rank) =
             (status.ledger_size, status.committed_rank);
         self.enter_view(now, status.epoch, status.view);
@@ -171,10 +170,14 @@ impl Observer {
         }
     }
 
-    /// Returns this member before the first status.
+    /// Returns this member before the first status. The first voter stands in for one that a motion has admitted.
     fn find_leader_of(&self, view: u64) -> BankId {
-        let index = self.first_leader_index.wrapping_add(view).checked_rem(self.voters.len() as u64);
-        index.map_or(self.bank, |index| self.voters[index as usize])
+        let Some(schedule) = self.leader_schedule else { return self.bank };
+        *self
+            .voters
+            .get(usize::from(schedule.find_leader(view)))
+            .or(self.voters.first())
+            .unwrap_or(&self.bank)
     }
 
     pub fn find_leader(&self, view_offset: usize) -> BankId {

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
-use meridel_consensus::compute_leader;
+use meridel_consensus::LeaderSchedule;
 use meridel_replica::{Message, Progress, Proposal, Timeout};
 use meridel_types::{Hash, Header, Rank, Statement, StatementKind, TimeoutCertificate, TimeoutStatement};
 
@@ -271,7 +271,8 @@ impl Checker {
     fn observe_proposal(&mut self, bank_index: usize, proposal: &Proposal) -> Result<Trigger, Violation> {
         let (header, hash) = (&proposal.header, self.record_proposal(proposal));
         let membership = self.find_membership(header.epoch)?;
-        if membership.find_index(crate::get_bank(bank_index)) != Some(compute_leader(membership, header.view))
+        if membership.find_index(crate::get_bank(bank_index))
+            != Some(LeaderSchedule::from_membership(membership).find_leader(header.view))
         {
             // A relay passes on the leader's statement.
             return Ok(Trigger::Proposal);

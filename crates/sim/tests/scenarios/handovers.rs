@@ -19,10 +19,6 @@ const HANDOVER_INTERVAL_US: u64 = 10 * TERM_US;
 /// A busy view's turn of one second, and the view changes.
 const RESTART_LIMIT_US: u64 = 1_300 * MILLISECOND_US;
 
-fn find_view_leader(cluster: &Cluster, view: u64) -> NodeIndex {
-    view as usize % cluster.config.voter_count
-}
-
 /// The faulty voters lead one after another and commit nothing. The first abandons a block of `marker_count`
 /// markers, if that is not 0. If `is_requesting`, they ask every correct leader in advance for a handover.
 fn check_progress(
@@ -62,7 +58,7 @@ fn check_progress(
         for fence in (view..=view + 2).filter(|_| is_requesting) {
             let (sender, recipient) = (
                 faulty_nodes[fence as usize / voter_count % faulty_count],
-                find_view_leader(&cluster, fence),
+                find_view_leader(cluster.config.voter_count, fence),
             );
             if !faulty_nodes.contains(&recipient) {
                 let message = Message::HandoverRequest { epoch: 0, fence };
@@ -176,7 +172,9 @@ fn f_voters_that_ask_every_voter_cannot_keep_terms_short() -> TestResult {
 
 #[test]
 fn f_voters_that_ask_only_the_leaders_cannot_keep_terms_short() -> TestResult {
-    check_term_length(|recipient, view| [view % 7, (view + 1) % 7].contains(&(recipient as u64)))
+    check_term_length(|recipient, view| {
+        [view, view + 1].map(|view| find_view_leader(7, view)).contains(&recipient)
+    })
 }
 
 #[test]
@@ -186,8 +184,8 @@ fn false_grants_do_not_use_up_the_budget_of_a_correct_voter() -> TestResult {
     run_with_liars(&mut cluster, 12 * TERM_US, |liar, _, view| {
         let grant =
             Message::HandoverGrant { epoch: 0, through_view: view, requester: get_bank(RESTARTED_NODE) };
-        let complaint =
-            (view % 7 == liar as u64).then_some(Message::Complaint { epoch: 0, through_view: view });
+        let complaint = (find_view_leader(7, view) == liar)
+            .then_some(Message::Complaint { epoch: 0, through_view: view });
         [grant].into_iter().chain(complaint).collect()
     })?;
     check_quick_restart(&mut cluster)

@@ -2,6 +2,7 @@
 
 use std::{cell::Cell, rc::Rc};
 
+use meridel_consensus::LeaderSchedule;
 use meridel_replica::{Message, Settings, VoteRouting};
 use meridel_sim::{
     Cluster, ClusterConfig, Envelope, MILLISECOND_US, MessageKind, NodeIndex, OperationId, Retry, RuleAction,
@@ -21,6 +22,11 @@ pub const COMMIT_MESSAGES: &[MessageKind] =
 pub fn build_config(voter_count: usize, fault_bound: u16) -> ClusterConfig {
     let settings = Settings { vote_routing: Some(VoteRouting::All), ..Settings::default() };
     ClusterConfig { settings, ..ClusterConfig::new(voter_count, fault_bound) }
+}
+
+/// Returns the leader of `view` in epoch 0.
+pub fn find_view_leader(voter_count: usize, view: u64) -> NodeIndex {
+    LeaderSchedule::new(0, voter_count).find_leader(view).into()
 }
 
 pub fn create_cluster(voter_count: usize, fault_bound: u16) -> Cluster {
