@@ -34,7 +34,7 @@ pub use coverage::{Coverage, Mark};
 pub use faults::DiskFault;
 pub use keys::{get_bank, get_secrets};
 pub use load::{BankReport, Latencies, LoadOptions, LoadReport, NodeReport, SecondReport, run_load};
-pub use network::{Envelope, LinkFaults, MessageKind, RuleAction, RuleId};
+pub use network::{Envelope, LinkFaults, MessageGroup, RuleAction, RuleId};
 pub use node::NodeIndex;
 pub use overload::REQUIRED_SHARE_PERCENT;
 pub use progress::PROGRESS_TIMEOUT_US;

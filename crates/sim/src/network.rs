@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use meridel_adversary::strategy::MessageKind;
 use meridel_replica::Message;
 use meridel_types::{BankId, Hash, StatementKind, decode, encode};
 use rand::RngExt;
@@ -26,8 +27,9 @@ pub struct Envelope {
     pub message: Message,
 }
 
+/// The values of [`MessageKind`] that carry one step of the protocol, on any data path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MessageKind {
+pub enum MessageGroup {
     Proposal,
     PrepareVote,
     CommitVote,
@@ -41,7 +43,7 @@ pub enum MessageKind {
     Other,
 }
 
-impl MessageKind {
+impl MessageGroup {
     pub const ALL: [Self; 11] = [
         Self::Proposal,
         Self::PrepareVote,
@@ -58,53 +60,33 @@ impl MessageKind {
 }
 
 impl Envelope {
-    pub fn get_kind(&self) -> MessageKind {
-        MessageKind::from_message(&self.message)
+    pub fn get_group(&self) -> MessageGroup {
+        MessageGroup::from_message(&self.message)
     }
 }
 
-impl MessageKind {
+impl MessageGroup {
     pub fn from_message(message: &Message) -> Self {
-        match message {
-            Message::Relay(relay) => Self::from_message(&relay.message.to_message()),
-            Message::Proposal(_)
-            | Message::StagedProposal(_)
-            | Message::Cut(_)
-            | Message::PullResponse(_) => MessageKind::Proposal,
-            Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => MessageKind::CommitVote,
-            Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Commit => {
-                MessageKind::CommitVote
-            }
-            Message::Vote(_) | Message::Aggregate(_) => MessageKind::PrepareVote,
-            Message::Certificate(certificate) if certificate.kind == StatementKind::Commit => {
-                MessageKind::CommitCertificate
-            }
-            Message::Certificate(_) => MessageKind::PrepareCertificate,
-            Message::Complaint { .. } | Message::HandoverGrant { .. } | Message::HandoverRequest { .. } => {
-                MessageKind::Complaint
-            }
-            Message::Timeout(_) | Message::TimeoutCertificate(_) => MessageKind::Timeout,
-            Message::Forward { .. }
-            | Message::Handoff { .. }
-            | Message::LaneData(_)
-            | Message::Staging(_)
-            | Message::Flag(_) => MessageKind::Forward,
-            Message::SyncRequest(_)
-            | Message::Fragment(_)
-            | Message::SyncResponse(_)
-            | Message::EntryRequest(_)
-            | Message::EntryResponse(_)
-            | Message::RepairRequest(_)
-            | Message::RepairResponse { .. } => MessageKind::Sync,
-            Message::RecoveryRequest { .. } | Message::RecoveryAnswer(_) => MessageKind::Recovery,
-            Message::Status(_)
-            | Message::Acknowledgments(_)
-            | Message::PullRequest(_)
-            | Message::Ping { .. }
-            | Message::Pong { .. }
-            | Message::Site(_)
-            | Message::LeaderStatement(_)
-            | Message::HealthReport { .. } => MessageKind::Other,
+        use MessageKind::*;
+        let is_commit = match message {
+            Message::Relay(relay) => return Self::from_message(&relay.message.to_message()),
+            Message::Aggregate(aggregate) => aggregate.statement.kind == StatementKind::Commit,
+            Message::Certificate(certificate) => certificate.kind == StatementKind::Commit,
+            _ => false,
+        };
+        match (MessageKind::from_message(message), is_commit) {
+            (Proposal | Cut | PullResponse, _) => Self::Proposal,
+            (PrepareVote, _) | (Aggregate, false) => Self::PrepareVote,
+            (CommitVote, _) | (Aggregate, true) => Self::CommitVote,
+            (Certificate, false) => Self::PrepareCertificate,
+            (Certificate, true) => Self::CommitCertificate,
+            (Complaint | HandoverGrant | HandoverRequest, _) => Self::Complaint,
+            (Timeout | TimeoutCertificate, _) => Self::Timeout,
+            (Forward | OverdueForward | Handoff | LaneData | Staging | Flag, _) => Self::Forward,
+            (SyncRequest | SyncResponse | EntryRequest | EntryResponse, _) => Self::Sync,
+            (RepairRequest | RepairResponse | Fragment, _) => Self::Sync,
+            (RecoveryRequest | RecoveryAnswer, _) => Self::Recovery,
+            _ => Self::Other,
         }
     }
 }

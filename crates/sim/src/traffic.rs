@@ -7,10 +7,10 @@ use std::{
 
 use meridel_replica::Message;
 
-use crate::MessageKind;
+use crate::MessageGroup;
 
 struct KindTotal {
-    key: (Discriminant<Message>, MessageKind),
+    key: (Discriminant<Message>, MessageGroup),
     name: String,
     byte_count: u64,
 }
@@ -19,7 +19,7 @@ struct KindTotal {
 pub(crate) struct Traffic(Vec<KindTotal>);
 
 /// Names the variant, and the kind if that says more, as in `Relay(Proposal)`.
-fn build_name(message: &Message, kind: MessageKind) -> String {
+fn build_name(message: &Message, kind: MessageGroup) -> String {
     // Formatting fails at the end of the buffer, long before the end of a large block.
     let mut prefix = [0; 32];
     _ = write!(&mut prefix[..], "{message:?}");
@@ -35,7 +35,7 @@ fn build_name(message: &Message, kind: MessageKind) -> String {
 
 impl Traffic {
     pub fn add_message(&mut self, message: &Message, byte_count: u64) {
-        let key = (discriminant(message), MessageKind::from_message(message));
+        let key = (discriminant(message), MessageGroup::from_message(message));
         match self.0.iter_mut().find(|total| total.key == key) {
             Some(total) => total.byte_count += byte_count,
             None => self.0.push(KindTotal { key, name: build_name(message, key.1), byte_count }),

@@ -397,7 +397,7 @@ pub enum MessageKind {
 }
 
 impl MessageKind {
-    fn from_message(message: &Message) -> Self {
+    pub fn from_message(message: &Message) -> Self {
         match message {
             Message::Proposal(_) | Message::StagedProposal(_) => Self::Proposal,
             Message::Staging(_) => Self::Staging,

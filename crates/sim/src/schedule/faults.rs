@@ -5,7 +5,7 @@ use rand::{RngExt, seq::SliceRandom};
 
 use super::{Schedule, WeightedAction, plan::FaultModel};
 use crate::{
-    Capacity, DiskFault, Envelope, LinkFaults, MILLISECOND_US, Mark, MessageKind, NodeIndex, RuleAction,
+    Capacity, DiskFault, Envelope, LinkFaults, MILLISECOND_US, Mark, MessageGroup, NodeIndex, RuleAction,
     RuleId, Violation, trace::trace,
 };
 
@@ -27,16 +27,16 @@ pub(super) const FAULTS: &[WeightedAction] = &[
     (Schedule::raise_storm, 1),
 ];
 
-const BLOCKED_KINDS: &[&[MessageKind]] = &[
-    &[MessageKind::Proposal],
-    &[MessageKind::PrepareVote, MessageKind::PrepareCertificate],
-    &[MessageKind::CommitVote],
-    &[MessageKind::CommitVote, MessageKind::CommitCertificate],
-    &[MessageKind::CommitCertificate],
-    &[MessageKind::Complaint],
-    &[MessageKind::Timeout],
-    &[MessageKind::Forward],
-    &[MessageKind::Recovery],
+const BLOCKED_KINDS: &[&[MessageGroup]] = &[
+    &[MessageGroup::Proposal],
+    &[MessageGroup::PrepareVote, MessageGroup::PrepareCertificate],
+    &[MessageGroup::CommitVote],
+    &[MessageGroup::CommitVote, MessageGroup::CommitCertificate],
+    &[MessageGroup::CommitCertificate],
+    &[MessageGroup::Complaint],
+    &[MessageGroup::Timeout],
+    &[MessageGroup::Forward],
+    &[MessageGroup::Recovery],
 ];
 
 pub(super) enum Repair {
@@ -149,13 +149,13 @@ impl Schedule {
     /// Catch-up would repair the loss at once, so it is usually blocked as well.
     fn block_message_kinds(&mut self) -> Result<(), Violation> {
         let mut kinds = self.choose(BLOCKED_KINDS).to_vec();
-        kinds.extend(Some(MessageKind::Sync).filter(|_| self.draw_bool(0.7)));
+        kinds.extend(Some(MessageGroup::Sync).filter(|_| self.draw_bool(0.7)));
         self.block_messages(Some(kinds));
         Ok(())
     }
 
     /// Drops or holds messages into, out of, across or outside of a side. Connections stay open.
-    fn block_messages(&mut self, kinds: Option<Vec<MessageKind>>) {
+    fn block_messages(&mut self, kinds: Option<Vec<MessageGroup>>) {
         let (side, action) = (self.choose_side(), self.choose(&[RuleAction::Drop, RuleAction::Hold]));
         let direction = self.choose(&["into", "out of", "across", "across", "not into"]);
         trace!(self.cluster, "{action:?} {kinds:?} {direction} {side:?}");
@@ -168,7 +168,7 @@ impl Schedule {
                 "across" => is_from_side != is_to_side,
                 _ => !is_to_side,
             };
-            is_on_path && kinds.as_ref().is_none_or(|kinds| kinds.contains(&envelope.get_kind()))
+            is_on_path && kinds.as_ref().is_none_or(|kinds| kinds.contains(&envelope.get_group()))
         });
         self.add_repair(Repair::RemoveRule(id));
     }
@@ -307,7 +307,7 @@ impl Schedule {
         if self.plan.fault_model != FaultModel::WithinFaultBound {
             return Ok(());
         }
-        let is_commit_vote = |envelope: &Envelope| envelope.get_kind() == MessageKind::CommitVote;
+        let is_commit_vote = |envelope: &Envelope| envelope.get_group() == MessageGroup::CommitVote;
         let rule = self.cluster.add_rule(RuleAction::Hold, is_commit_vote);
         self.add_repair(Repair::RemoveRule(rule));
         for _ in 0..self.cluster.random.random_range(2..=self.cluster.config.voter_count.min(8)) {

@@ -16,7 +16,7 @@ use super::{
     choose,
 };
 use crate::{
-    Cluster, ClusterConfig, MILLISECOND_US, Mark, MessageKind, NodeIndex, Random, RuleAction, get_bank,
+    Cluster, ClusterConfig, MILLISECOND_US, Mark, MessageGroup, NodeIndex, Random, RuleAction, get_bank,
     trace::trace,
 };
 
@@ -169,10 +169,12 @@ fn add_omissions(cluster: &mut Cluster, node: NodeIndex) {
         (choose(random, &[0.3, 0.6, 1.0]), choose(random, &[0.2, 0.5]));
     let peers: Vec<_> = (0..bank_count).filter(|_| random.random_bool(peer_probability)).collect();
     let kinds: Vec<_> =
-        MessageKind::ALL.into_iter().filter(|_| random.random_bool(kind_probability)).collect();
+        MessageGroup::ALL.into_iter().filter(|_| random.random_bool(kind_probability)).collect();
     trace!(cluster, "node {node} withholds {kinds:?} from {peers:?}");
     cluster.add_rule(RuleAction::Drop, move |envelope| {
-        envelope.sender == node && peers.contains(&envelope.recipient) && kinds.contains(&envelope.get_kind())
+        envelope.sender == node
+            && peers.contains(&envelope.recipient)
+            && kinds.contains(&envelope.get_group())
     });
 }
 

@@ -4,7 +4,7 @@ use rand::{RngExt, seq::SliceRandom};
 
 use super::{Schedule, faults::Repair};
 use crate::{
-    DiskFault, Envelope, MILLISECOND_US, Mark, MessageKind, NodeIndex, RuleAction, RuleId, Violation,
+    DiskFault, Envelope, MILLISECOND_US, Mark, MessageGroup, NodeIndex, RuleAction, RuleId, Violation,
 };
 
 impl Schedule {
@@ -13,12 +13,12 @@ impl Schedule {
         &mut self,
         action: RuleAction,
         side: &[NodeIndex],
-        kinds: &'static [MessageKind],
+        kinds: &'static [MessageGroup],
     ) -> RuleId {
         let side = side.to_vec();
         self.cluster.add_rule(action, move |envelope: &Envelope| {
             side.contains(&envelope.sender) != side.contains(&envelope.recipient)
-                && kinds.contains(&envelope.get_kind())
+                && kinds.contains(&envelope.get_group())
         })
     }
 
@@ -43,8 +43,8 @@ impl Schedule {
         let current_nodes = correct_nodes.split_off(self.cluster.config.fault_bound.into());
         stale_side.extend(correct_nodes);
 
-        let timeout_rule = self.block_across(RuleAction::Hold, &stale_side, &[MessageKind::Timeout]);
-        let partition = self.block_across(RuleAction::Drop, &stale_side, &MessageKind::ALL);
+        let timeout_rule = self.block_across(RuleAction::Hold, &stale_side, &[MessageGroup::Timeout]);
+        let partition = self.block_across(RuleAction::Drop, &stale_side, &MessageGroup::ALL);
         for _ in 0..self.cluster.random.random_range(1..=2) {
             // A restarted voter asks for a later view.
             let node = self.choose(&current_nodes);
@@ -61,7 +61,7 @@ impl Schedule {
         let timeouts = self.cluster.take_rule(timeout_rule);
         self.cluster.take_rule(partition);
         stale_side.push(node);
-        let partition = self.block_across(RuleAction::Drop, &stale_side, &MessageKind::ALL);
+        let partition = self.block_across(RuleAction::Drop, &stale_side, &MessageGroup::ALL);
         self.run_for_view_timeouts(3)?;
         self.cluster.start_node(node)?;
         self.run_for_view_timeouts(2)?;

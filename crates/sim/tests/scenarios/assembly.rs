@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridel_ledger::{BatchRecords, Execution, Ledger};
 use meridel_replica::{Message, VoteRouting};
-use meridel_sim::{Cluster, MILLISECOND_US, MessageKind, RuleAction, SECOND_US};
+use meridel_sim::{Cluster, MILLISECOND_US, MessageGroup, RuleAction, SECOND_US};
 use meridel_types::{Batch, DAY_MS, Date, ErrorCode, HistoryCheck};
 
 use crate::{forgery::*, support::*};
@@ -86,8 +86,8 @@ fn an_origin_answers_a_skipped_batch_only_when_the_skip_has_committed() -> TestR
     let history_check =
         Some(HistoryCheck { ledger_size: 0, date: Date::from_unix_ms(cluster.get_unix_ms()) });
     let item = cluster.sign_batch(Batch { history_check, ..cluster.build_batch(origin, "stale", 1) });
-    let commit_rule = cluster.block_kinds(RuleAction::Hold, COMMIT_MESSAGES, &[origin]);
-    let data_rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Forward], &[leader]);
+    let commit_rule = cluster.block_groups(RuleAction::Hold, COMMIT_MESSAGES, &[origin]);
+    let data_rule = cluster.block_groups(RuleAction::Hold, &[MessageGroup::Forward], &[leader]);
     let operation = cluster.submit_once(origin, item);
     cluster.run_for(20 * MILLISECOND_US)?;
     cluster.skip_time(DAY_MS);

@@ -2,7 +2,7 @@
 
 use meridel_replica::Settings;
 use meridel_sim::{
-    Cluster, ClusterConfig, MILLISECOND_US, Mark, MessageKind, Retry, RuleAction, SECOND_US, Trigger,
+    Cluster, ClusterConfig, MILLISECOND_US, Mark, MessageGroup, Retry, RuleAction, SECOND_US, Trigger,
     get_bank,
 };
 use meridel_types::{
@@ -16,7 +16,7 @@ use crate::support::*;
 fn batches_behind_the_closing_block_commit_once_in_the_next_epoch() -> TestResult {
     let mut cluster = start_cluster(5, 1)?;
     let (leader, offender) = (cluster.get_leader(), cluster.list_followers()[0]);
-    let commit_rule = cluster.block_kinds(RuleAction::Hold, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
+    let commit_rule = cluster.block_groups(RuleAction::Hold, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
 
     let before = cluster.submit_batch(leader, "before");
     cluster.run_for(20 * MILLISECOND_US)?;
@@ -63,7 +63,7 @@ fn complete_prepared_boundary(signature_scheme: SignatureScheme) -> TestResult {
     let mut cluster = Cluster::new(ClusterConfig { signature_scheme, ..build_config(5, 1) }, 1);
     cluster.start_and_settle()?;
     let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
-    let commit_rule = cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
+    let commit_rule = cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
     cluster.submit_proof(followers[1], followers[0]);
     assert!(cluster.run_until_trigger(Trigger::ClosingCommitVote, SECOND_US)?.is_some());
     cluster.run_for(10 * MILLISECOND_US)?;
@@ -86,7 +86,7 @@ fn two_epoch_certificates_lead_to_the_same_epoch() -> TestResult {
     let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
 
     // Only the leader learns that the closing block has committed, and is then cut off.
-    let commit_rule = cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &followers);
+    let commit_rule = cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &followers);
     cluster.submit_proof(leader, followers[0]);
     assert_eq!(cluster.run_until_trigger(Trigger::NewEpoch, SECOND_US)?, Some(leader));
     let isolation = cluster.isolate_nodes(&[leader]);
@@ -127,7 +127,7 @@ fn a_storm_of_eight_flags_excludes_exactly_the_guilty() -> TestResult {
 
     // 300 batches wait in uncommitted blocks.
     let commit_rule =
-        cluster.block_kinds(RuleAction::Hold, &[MessageKind::CommitVote], &Vec::from_iter(0..31));
+        cluster.block_groups(RuleAction::Hold, &[MessageGroup::CommitVote], &Vec::from_iter(0..31));
     let batches: Vec<_> =
         (0..300).map(|index| cluster.submit_batch(entry_node, &format!("b{index}"))).collect();
     cluster.wait_until("the batches are proposed", |cluster| {
@@ -172,7 +172,7 @@ fn a_registered_observer_catches_up_before_it_is_admitted() -> TestResult {
 fn a_node_proves_its_members_after_a_restart_from_a_checkpoint_at_the_boundary() -> TestResult {
     let mut cluster = Cluster::new(ClusterConfig { checkpoint_record_count: 1, ..build_config(5, 1) }, 1);
     cluster.start_and_settle()?;
-    cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &[1, 2, 3, 4]);
+    cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &[1, 2, 3, 4]);
     cluster.submit_proof(0, 4);
     cluster.wait_until("node 0 has closed the epoch", |cluster| cluster.get_status(0).epoch == 1)?;
     (1..5).for_each(|node| cluster.crash_node(node));

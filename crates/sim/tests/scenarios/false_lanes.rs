@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridel_replica::{Message, PullResponse, SizeClass};
 use meridel_sim::{
-    Cluster, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, SECOND_US, Violation, get_secrets,
+    Cluster, MILLISECOND_US, MessageGroup, NodeIndex, RuleAction, SECOND_US, Violation, get_secrets,
 };
 use meridel_types::{Batch, MAX_TRANSFER_COUNT, SignatureScheme};
 
@@ -55,7 +55,7 @@ fn a_lane_that_only_the_leader_gets_is_proposed_rarely() -> TestResult {
     withhold_lanes(&mut cluster, &[OWNER], &[0, 1, 3, 4, 5]);
     cluster.add_rule(RuleAction::Drop, |envelope| {
         let is_detour = matches!(envelope.message, Message::Handoff { .. } | Message::Forward { .. });
-        envelope.sender == OWNER && (is_detour || envelope.get_kind() == MessageKind::Complaint)
+        envelope.sender == OWNER && (is_detour || envelope.get_group() == MessageGroup::Complaint)
     });
     let mut operations = Vec::new();
     for index in 0..100 {

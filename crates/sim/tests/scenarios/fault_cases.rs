@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meridel_adversary::Behavior;
 use meridel_replica::{Interceptor, Message, Now, Progress, Routed, Work};
 use meridel_sim::{
-    Cluster, DiskFault, Envelope, MILLISECOND_US, MessageKind, NodeIndex, Retry, RuleAction, SECOND_US,
+    Cluster, DiskFault, Envelope, MILLISECOND_US, MessageGroup, NodeIndex, Retry, RuleAction, SECOND_US,
     Trigger, Violation, get_bank, get_secrets,
 };
 use meridel_types::{
@@ -55,17 +55,17 @@ fn messages_of_an_old_epoch_are_dropped_after_catch_up() -> TestResult {
     let mut cluster = start_cluster(6, 1)?;
     let [late, offender, entry_node] = cluster.list_followers()[..3] else { unreachable!() };
     let kinds = &[
-        MessageKind::Proposal,
-        MessageKind::PrepareVote,
-        MessageKind::CommitVote,
-        MessageKind::CommitCertificate,
+        MessageGroup::Proposal,
+        MessageGroup::PrepareVote,
+        MessageGroup::CommitVote,
+        MessageGroup::CommitCertificate,
     ];
-    let rule = cluster.block_kinds(RuleAction::Hold, kinds, &[late]);
+    let rule = cluster.block_groups(RuleAction::Hold, kinds, &[late]);
     cluster.submit_proof(entry_node, offender);
     cluster.wait_until("the late node has caught up", |cluster| cluster.get_status(late).epoch == 1)?;
 
     let held = cluster.take_rule(rule);
-    assert!(held.iter().any(|envelope| envelope.get_kind() == MessageKind::CommitVote));
+    assert!(held.iter().any(|envelope| envelope.get_group() == MessageGroup::CommitVote));
     held.into_iter().for_each(|envelope| cluster.inject_message(envelope));
     assert_eq!(cluster.commit_batch(late, "batch")?.entry.epoch, 1);
     cluster.settle()
@@ -83,7 +83,7 @@ fn a_pending_voter_does_not_count_in_the_old_epoch() -> TestResult {
     // The admission is prepared. Two old voters and the new one would be three votes.
     let (leader, epoch) = (cluster.get_leader(), cluster.get_epoch());
     let stopped = [leader, *followers.iter().find(|&&node| node != leader).unwrap()];
-    let rule = cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
+    let rule = cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
     cluster.submit_motion(leader, MotionAction::Admit { member: cluster.build_member(4) });
     assert!(cluster.run_until_trigger(Trigger::ClosingCommitVote, SECOND_US)?.is_some());
     cluster.run_for(10 * MILLISECOND_US)?;
@@ -172,7 +172,7 @@ fn a_vote_with_other_signature_bytes_is_no_offence_and_counts_once() -> TestResu
         (0..4).all(|node| cluster.get_status(node).committed_rank.height > 0)
     })?;
     followers[1..].iter().for_each(|&node| cluster.pause_node(node));
-    let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::PrepareVote], &[leader]);
+    let rule = cluster.block_groups(RuleAction::Hold, &[MessageGroup::PrepareVote], &[leader]);
     cluster.submit_batch(leader, "batch");
     cluster.run_for(10 * MILLISECOND_US)?;
     let envelope = cluster.take_rule(rule).remove(0);
@@ -367,7 +367,7 @@ fn catch_up_accepts_no_field_that_a_certificate_does_not_cover() -> TestResult {
     // This liar also forges its claims and drops responses, at random, so it may send no forged page.
     let mut cluster = create_cluster(8, 2);
     cluster.set_behavior(0, Behavior::LyingServer);
-    catch_up_from_liar(cluster, |envelope| envelope.get_kind() == MessageKind::Sync).map(drop)
+    catch_up_from_liar(cluster, |envelope| envelope.get_group() == MessageGroup::Sync).map(drop)
 }
 
 /// <https://github.com/bft-smart/library/issues/62>
@@ -381,7 +381,7 @@ fn a_view_is_adopted_from_certificates_and_not_from_a_count_of_answers() -> Test
     })?;
     // The liar's answer is the fourth, which completes the count.
     let rule = cluster.add_rule(RuleAction::Hold, |envelope| {
-        envelope.sender > 4 && envelope.get_kind() == MessageKind::Recovery
+        envelope.sender > 4 && envelope.get_group() == MessageGroup::Recovery
     });
     cluster.run_for(SECOND_US)?;
     assert_eq!(cluster.get_status(3).phase, NodePhase::Recovering);
@@ -396,7 +396,7 @@ fn a_view_is_adopted_from_certificates_and_not_from_a_count_of_answers() -> Test
 fn a_certificate_binds_its_signers_and_its_time() -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
     let (leader, late) = (cluster.get_leader(), cluster.list_followers()[0]);
-    cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &[late]);
+    cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &[late]);
     let real = cluster.commit_batch(leader, "batch")?.certificate;
     assert_eq!(real.kind, StatementKind::Commit);
 
@@ -520,7 +520,7 @@ fn a_batch_that_becomes_stale_is_refused_before_it_is_overdue() -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
     let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
     let complaint_count = cluster.sum_counter("complaints");
-    let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Forward], &[leader]);
+    let rule = cluster.block_groups(RuleAction::Hold, &[MessageGroup::Forward], &[leader]);
     let stale = submit_checked_batch(&mut cluster, follower, follower, "stale");
     cluster.run_for(MILLISECOND_US)?;
     assert!(cluster.find_response(stale).is_none());
@@ -539,7 +539,7 @@ fn a_batch_that_becomes_stale_is_refused_before_it_is_overdue() -> TestResult {
 fn a_stale_batch_that_never_reaches_the_leader_is_refused_before_it_is_overdue() -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
     let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
-    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Forward], &[leader]);
+    cluster.block_groups(RuleAction::Drop, &[MessageGroup::Forward], &[leader]);
     let stale = submit_checked_batch(&mut cluster, follower, follower, "stale");
     cluster.run_for(MILLISECOND_US)?;
     assert!(cluster.find_response(stale).is_none());

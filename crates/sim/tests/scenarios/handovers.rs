@@ -2,7 +2,7 @@
 
 use meridel_replica::{Message, Settings};
 use meridel_sim::{
-    Cluster, ClusterConfig, Envelope, MILLISECOND_US, MessageKind, NodeIndex, PROGRESS_TIMEOUT_US,
+    Cluster, ClusterConfig, Envelope, MILLISECOND_US, MessageGroup, NodeIndex, PROGRESS_TIMEOUT_US,
     RuleAction, SECOND_US, Violation, get_bank,
 };
 use meridel_types::{MotionAction, api::NodePhase};
@@ -41,8 +41,8 @@ fn check_progress(
     }
     let silent_nodes = faulty_nodes.clone();
     cluster.add_rule(RuleAction::Drop, move |envelope| {
-        let is_vote = matches!(envelope.get_kind(), MessageKind::PrepareVote | MessageKind::CommitVote);
-        let is_work = matches!(envelope.get_kind(), MessageKind::Proposal | MessageKind::Forward);
+        let is_vote = matches!(envelope.get_group(), MessageGroup::PrepareVote | MessageGroup::CommitVote);
+        let is_work = matches!(envelope.get_group(), MessageGroup::Proposal | MessageGroup::Forward);
         (silent_nodes.contains(&envelope.sender) && (is_vote || is_work))
             || (silent_nodes.contains(&envelope.recipient) && is_vote)
     });

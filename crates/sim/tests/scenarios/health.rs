@@ -1,7 +1,7 @@
 //! What a node's status says of the voters that can vote, and of a stall.
 
 use meridel_replica::Message;
-use meridel_sim::{Cluster, DiskFault, Envelope, MessageKind, NodeIndex, RuleAction, SECOND_US, get_bank};
+use meridel_sim::{Cluster, DiskFault, Envelope, MessageGroup, NodeIndex, RuleAction, SECOND_US, get_bank};
 use meridel_types::api::MemberState;
 
 use crate::support::*;
@@ -62,7 +62,7 @@ fn a_restarted_voter_counts_only_past_its_fence() -> TestResult {
     cluster.crash_node(voter);
     wait_for_state(&mut cluster, observer, voter, MemberState::Disconnected)?;
     assert_eq!(list_problem_names(&cluster, observer), ["quorum_at_risk"]);
-    let recovery_rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::Recovery], &[voter]);
+    let recovery_rule = cluster.block_groups(RuleAction::Drop, &[MessageGroup::Recovery], &[voter]);
     let timeout_rule = cluster.add_rule(RuleAction::Drop, |envelope| {
         matches!(envelope.message, Message::HandoverRequest { .. } | Message::Complaint { .. })
     });
@@ -118,7 +118,7 @@ fn a_liar_cannot_make_another_voter_lag() -> TestResult {
 fn voters_that_report_well_and_withhold_votes_are_a_stall() -> TestResult {
     let mut cluster = start_cluster(7, 1)?;
     let rule = cluster.add_rule(RuleAction::Drop, |envelope| {
-        envelope.sender >= 4 && envelope.get_kind() == MessageKind::CommitVote
+        envelope.sender >= 4 && envelope.get_group() == MessageGroup::CommitVote
     });
     cluster.submit_batch(0, "waiting");
     cluster.run_for(4 * SECOND_US)?;

@@ -1,7 +1,7 @@
 //! Nodes that each lack some of the history restore it from each other.
 
 use meridel_replica::Message;
-use meridel_sim::{Cluster, DiskFault, MessageKind, Retry, RuleAction, SECOND_US, Violation};
+use meridel_sim::{Cluster, DiskFault, MessageGroup, Retry, RuleAction, SECOND_US, Violation};
 use meridel_types::{
     Batch, DAY_MS, ErrorCode,
     api::{Request, Response},
@@ -38,7 +38,7 @@ fn an_entry_that_only_an_observer_holds_is_restored_past_a_liar() -> TestResult 
     cluster.run_for(SECOND_US)?;
     assert_eq!(count_full_copies(&cluster, 0), 4);
 
-    let rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::Sync], &[0, 1, 2]);
+    let rule = cluster.block_groups(RuleAction::Drop, &[MessageGroup::Sync], &[0, 1, 2]);
     (0..3).for_each(|node| {
         [node as u64, 5].into_iter().for_each(|position| cluster.damage_entry(node, position))
     });
@@ -140,7 +140,7 @@ fn nodes_with_disjoint_gaps_fill_each_other() -> TestResult {
 #[test]
 fn the_only_node_that_closed_an_epoch_serves_its_certificate_despite_a_damaged_entry() -> TestResult {
     let (mut cluster, others) = (start_cluster(5, 1)?, [1, 2, 3, 4]);
-    let rule = cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &others);
+    let rule = cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &others);
     cluster.submit_proof(0, 4);
     cluster.wait_until("node 0 has closed the epoch", |cluster| cluster.get_status(0).epoch == 1)?;
     cluster.damage_entry(0, 0);
@@ -177,7 +177,7 @@ fn a_voter_with_a_data_loss_mark_counts_as_no_full_copy() -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
     cluster.commit_batch(0, "saved")?;
     cluster.settle()?;
-    let rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::CommitVote], &[0, 1, 2, 3]);
+    let rule = cluster.block_groups(RuleAction::Drop, &[MessageGroup::CommitVote], &[0, 1, 2, 3]);
     cluster.break_disk(3, DiskFault::Empty);
     cluster.start_node(3)?;
     cluster.run_for(2 * SECOND_US)?;

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use meridel_replica::{Cut, Message, Proposal, Work};
-use meridel_sim::{Cluster, Envelope, MILLISECOND_US, MessageKind, Retry, RuleAction, SECOND_US, get_bank};
+use meridel_sim::{Cluster, Envelope, MILLISECOND_US, MessageGroup, Retry, RuleAction, SECOND_US, get_bank};
 use meridel_types::{MotionAction, Payload};
 
 use crate::{forgery::*, support::*};
@@ -33,7 +33,7 @@ fn a_leader_that_stalls_one_lane_cannot_hold_up_its_bank() -> TestResult {
     let mut cluster = start_cluster(7, 2)?;
     let (leader, owner) = (cluster.get_leader(), cluster.list_followers()[4]);
     let complaint_count = cluster.count_messages(move |envelope| {
-        envelope.sender == owner && envelope.get_kind() == MessageKind::Complaint
+        envelope.sender == owner && envelope.get_group() == MessageGroup::Complaint
     });
     cluster.add_rule(RuleAction::Drop, move |envelope| {
         (envelope.sender, envelope.recipient) == (owner, leader) && is_lane_traffic(envelope)
@@ -56,7 +56,7 @@ fn a_lane_that_the_leader_lacks_makes_no_other_voter_complain() -> TestResult {
         build_lane_data(meridel_replica::SizeClass::Small, [build_padding_batch(&cluster, 0, "hidden", 1)]);
     let acknowledgment_count =
         cluster.count_messages(|envelope| matches!(envelope.message, Message::Acknowledgments(_)));
-    let complaint_count = cluster.count_messages(|envelope| envelope.get_kind() == MessageKind::Complaint);
+    let complaint_count = cluster.count_messages(|envelope| envelope.get_group() == MessageGroup::Complaint);
     cluster.inject_copies(owner, &followers[1..], &Message::LaneData(data.into()));
     cluster.run_for(2 * SECOND_US)?;
     assert!(acknowledgment_count.get() >= 2);
@@ -66,7 +66,7 @@ fn a_lane_that_the_leader_lacks_makes_no_other_voter_complain() -> TestResult {
 
 fn drop_forwards_to_leader(cluster: &mut Cluster) -> usize {
     let leader = cluster.get_leader();
-    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Forward], &[leader]);
+    cluster.block_groups(RuleAction::Drop, &[MessageGroup::Forward], &[leader]);
     leader
 }
 

@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use meridel_replica::Message;
 use meridel_sim::{
-    Cluster, ClusterConfig, MILLISECOND_US, MessageKind, NodeIndex, OperationId, RuleAction, SECOND_US,
+    Cluster, ClusterConfig, MILLISECOND_US, MessageGroup, NodeIndex, OperationId, RuleAction, SECOND_US,
     get_bank,
 };
 use meridel_types::{MotionAction, encode};
@@ -35,11 +35,11 @@ fn submit_both_classes(cluster: &mut Cluster, node: NodeIndex) -> [OperationId; 
 #[test]
 fn a_view_change_resends_no_payload() -> TestResult {
     // The old leader has proposed nothing, or its blocks have no certificate.
-    for kinds in [&[MessageKind::Proposal], &[MessageKind::PrepareVote]] {
+    for kinds in [&[MessageGroup::Proposal], &[MessageGroup::PrepareVote]] {
         let mut cluster = start_cluster(7, 2)?;
         let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
         let byte_count = sum_payload_bytes(&mut cluster, followers.clone());
-        let rule = cluster.block_kinds(RuleAction::Drop, kinds, &Vec::from_iter(0..7));
+        let rule = cluster.block_groups(RuleAction::Drop, kinds, &Vec::from_iter(0..7));
         let operations =
             Vec::from_iter(followers.iter().flat_map(|&node| submit_both_classes(&mut cluster, node)));
         cluster.run_for(15 * MILLISECOND_US)?;
@@ -58,7 +58,7 @@ fn a_restarted_owner_starts_a_lane_that_voters_take_at_once() -> TestResult {
     let (leader, owner) = (cluster.get_leader(), cluster.list_followers()[0]);
     cluster.commit_batch(owner, "before")?;
     // The followers keep batches of the old lane that the leader has never seen.
-    let rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::Forward], &[leader]);
+    let rule = cluster.block_groups(RuleAction::Drop, &[MessageGroup::Forward], &[leader]);
     let operations = submit_both_classes(&mut cluster, owner);
     cluster.run_for(10 * MILLISECOND_US)?;
     cluster.crash_node(owner);
@@ -134,7 +134,7 @@ fn no_lane_advances_in_a_halt_and_its_batches_commit_after_it() -> TestResult {
     let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
     let (view, bank) = (cluster.get_status(0).view, get_bank(followers[2]));
     // These are in a lane when the halt begins.
-    let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Forward], &[leader]);
+    let rule = cluster.block_groups(RuleAction::Hold, &[MessageGroup::Forward], &[leader]);
     let early = submit_both_classes(&mut cluster, followers[0]);
     let motion = cluster.submit_motion(leader, MotionAction::Exclude { bank });
     cluster.wait_for_receipts(&[motion], SECOND_US)?;

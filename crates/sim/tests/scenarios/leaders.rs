@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_replica::{LaneData, Message, Relay, Relayed, SizeClass, VoteRouting, Work};
 use meridel_sim::{
-    Capacity, Cluster, ClusterConfig, Envelope, LoadOptions, MILLISECOND_US, MessageKind, NodeIndex, Retry,
+    Capacity, Cluster, ClusterConfig, Envelope, LoadOptions, MILLISECOND_US, MessageGroup, NodeIndex, Retry,
     RuleAction, SECOND_US, Violation, get_bank,
 };
 use meridel_types::{Header, Payload, api::Request};
@@ -41,7 +41,7 @@ fn check_slow_leader_is_replaced(capacity: Capacity, add_padding: impl Fn(&mut C
             "the leader stays: {}",
             cluster.describe_status(0)
         );
-        let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Forward], &[LEADER]);
+        let rule = cluster.block_groups(RuleAction::Hold, &[MessageGroup::Forward], &[LEADER]);
         for &node in followers.iter().filter(|_| step % 20 < 13) {
             cluster.submit_batch(node, &format!("batch-{step}"));
         }
@@ -129,7 +129,7 @@ fn check_conflicting_block(vote_routing: VoteRouting) -> TestResult {
     });
 
     // One conflicting block must be enough.
-    let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Proposal], &[VICTIM]);
+    let rule = cluster.block_groups(RuleAction::Hold, &[MessageGroup::Proposal], &[VICTIM]);
     let item = cluster.sign_batch(cluster.build_batch(LEADER, "batch", 1));
     let operation = cluster.submit_item(LEADER, item.clone());
     cluster.run_for(1)?;
@@ -181,7 +181,7 @@ fn a_leader_cannot_have_correct_voters_throttled_for_the_copies_that_it_orders()
 fn a_leader_that_orders_only_its_own_large_batches_is_replaced() -> TestResult {
     let config = ClusterConfig { capacity: Capacity::new(Some(100)), ..ClusterConfig::new(4, 1) };
     let mut cluster = start_default_cluster(config, &[LEADER])?;
-    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Forward], &[LEADER]);
+    cluster.block_groups(RuleAction::Drop, &[MessageGroup::Forward], &[LEADER]);
     let operation = cluster.submit_item(0, build_padding_batch(&cluster, 0, "large", 1_000));
     for index in 0..15 {
         let item = build_padding_batch(&cluster, LEADER, &format!("padding-{index}"), 1_000);

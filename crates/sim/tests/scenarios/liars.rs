@@ -6,7 +6,7 @@ use meridel_adversary::Behavior;
 use meridel_ledger::{BatchRecords, Execution, Ledger};
 use meridel_replica::{Cut, Message, Proposal, VoteRouting};
 use meridel_sim::{
-    Cluster, Envelope, LinkFaults, MILLISECOND_US, Mark, MessageKind, NodeIndex, Retry, RuleAction,
+    Cluster, Envelope, LinkFaults, MILLISECOND_US, Mark, MessageGroup, NodeIndex, Retry, RuleAction,
     SECOND_US, Trigger, Violation, get_bank,
 };
 use meridel_types::{Batch, Item, SignedBatch, StatementKind};
@@ -63,7 +63,7 @@ fn a_leader_that_omits_proofs_cannot_prevent_an_exclusion() -> TestResult {
 fn a_node_that_gets_no_proposal_still_answers_reads() -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
     let target = cluster.list_followers()[0];
-    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Proposal], &[target]);
+    cluster.block_groups(RuleAction::Drop, &[MessageGroup::Proposal], &[target]);
     cluster.read_accounts(target, target, Retry::SameNode);
     cluster.wait_for_responses()
 }
@@ -78,7 +78,7 @@ fn check_forged_batch(build_message: fn(Proposal) -> Message) -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
     let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
     cluster.declare_faulty(leader);
-    let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Proposal], &followers);
+    let rule = cluster.block_groups(RuleAction::Hold, &[MessageGroup::Proposal], &followers);
     let item = cluster.sign_batch(cluster.build_batch(followers[0], "real", 1));
     cluster.submit_item(followers[0], item.clone());
     assert_eq!(cluster.run_until_trigger(Trigger::Proposal, SECOND_US)?, Some(leader));
@@ -171,7 +171,7 @@ fn altered_copies_that_overtake_the_leaders_blocks_cost_no_view() -> TestResult 
     // The first block of the view, and then an ordinary one, reach the liar before the others.
     for trigger in [Trigger::FirstProposalOfView, Trigger::Proposal] {
         let is_delayed = |envelope: &Envelope| {
-            envelope.sender != 0 && envelope.recipient != 0 && envelope.get_kind() == MessageKind::Proposal
+            envelope.sender != 0 && envelope.recipient != 0 && envelope.get_group() == MessageGroup::Proposal
         };
         let rule = cluster.add_rule(RuleAction::Hold, is_delayed);
         if trigger == Trigger::Proposal {

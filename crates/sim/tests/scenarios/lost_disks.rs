@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use meridel_replica::Message;
 use meridel_sim::{
-    Cluster, DiskFault, Envelope, MILLISECOND_US, MessageKind, NodeIndex, Retry, RuleAction, RuleId,
+    Cluster, DiskFault, Envelope, MILLISECOND_US, MessageGroup, NodeIndex, Retry, RuleAction, RuleId,
     SECOND_US, Violation, get_bank,
 };
 use meridel_types::{
@@ -67,7 +67,7 @@ impl Split {
         let partition = cluster.add_rule(RuleAction::Hold, move |envelope| {
             side.contains(&envelope.sender) != side.contains(&envelope.recipient)
         });
-        let handover_rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::Complaint], &side);
+        let handover_rule = cluster.block_groups(RuleAction::Drop, &[MessageGroup::Complaint], &side);
         cluster.run_for(400 * MILLISECOND_US)?;
         let timeout_certificate = timeout_certificate.take().expect("the view has a first block");
         Ok(Self { cluster, twin, partition, handover_rule, timeout_certificate })
@@ -150,8 +150,8 @@ fn a_witness_that_arrives_after_the_fence_sets_the_data_loss_mark() -> TestResul
             side.contains(&envelope.sender) != side.contains(&envelope.recipient)
         });
         let selected = held.into_iter().filter(|envelope| {
-            (envelope.sender, envelope.recipient, envelope.get_kind())
-                == (sender, recipient, MessageKind::Recovery)
+            (envelope.sender, envelope.recipient, envelope.get_group())
+                == (sender, recipient, MessageGroup::Recovery)
         });
         selected.for_each(|envelope| split.cluster.inject_message(envelope));
         split.cluster.run_for(10 * MILLISECOND_US)?;

@@ -2,7 +2,7 @@
 
 use meridel_replica::{Message, SizeClass};
 use meridel_sim::{
-    Capacity, Cluster, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, SECOND_US, Violation, get_bank,
+    Capacity, Cluster, MILLISECOND_US, MessageGroup, NodeIndex, RuleAction, SECOND_US, Violation, get_bank,
 };
 use meridel_types::{Batch, MotionAction};
 
@@ -53,8 +53,8 @@ fn every_observer_gets_receipts_although_there_are_more_observers_than_voters() 
 #[test]
 fn an_observer_whose_feeder_is_silent_gets_its_receipt() -> TestResult {
     let mut cluster = start_with_observers(1)?;
-    let kinds = &[MessageKind::Proposal, MessageKind::CommitCertificate];
-    let rule = cluster.block_kinds(RuleAction::Hold, kinds, &[OBSERVER]);
+    let kinds = &[MessageGroup::Proposal, MessageGroup::CommitCertificate];
+    let rule = cluster.block_groups(RuleAction::Hold, kinds, &[OBSERVER]);
     let operation = cluster.submit_batch(OBSERVER, "batch");
     cluster.wait_for_receipts(&[operation], SECOND_US)?;
     assert!(!cluster.take_rule(rule).is_empty());
@@ -132,7 +132,7 @@ fn short_terms_do_not_stop_the_timer_of_a_dropped_handoff() -> TestResult {
 #[test]
 fn a_voter_keeps_no_handoff_that_arrives_together_with_its_exclusion() -> TestResult {
     let mut cluster = start_cluster(5, 1)?;
-    let rule = cluster.block_kinds(RuleAction::Hold, COMMIT_MESSAGES, &[OBSERVER]);
+    let rule = cluster.block_groups(RuleAction::Hold, COMMIT_MESSAGES, &[OBSERVER]);
     cluster.submit_proof(0, OBSERVER);
     cluster.wait_for_responses()?;
     cluster.pause_node(OBSERVER);
@@ -179,7 +179,7 @@ fn batches_that_an_allowance_refuses_do_not_keep_an_observer_out_of_the_lanes() 
     cluster.submit_motion(0, action);
     cluster.settle()?;
     // The carriers accept all of their batches before the first commits.
-    let rule = cluster.block_kinds(RuleAction::Hold, COMMIT_MESSAGES, &[0, 1, 2, 3]);
+    let rule = cluster.block_groups(RuleAction::Hold, COMMIT_MESSAGES, &[0, 1, 2, 3]);
     for index in 0..20 {
         let item = build_padding_batch(&cluster, debtor, &format!("excess-{index}"), 40);
         cluster.submit_once(OBSERVER, item);

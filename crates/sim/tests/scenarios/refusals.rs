@@ -47,7 +47,7 @@ fn each_copy_of_a_batch_gets_its_own_refusal() -> TestResult {
 fn content_that_has_left_a_node_is_not_refused_there_as_overloaded() -> TestResult {
     for is_first_copy_held in [true, false] {
         let mut cluster = start_cluster(4, 1)?;
-        cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &[0, 1, 2, 3]);
+        cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &[0, 1, 2, 3]);
         let batch = cluster.build_batch(DEBTOR, "copied", 1);
         let first = cluster.submit_once(NODE, cluster.sign_batch(add_history_check(&cluster, &batch)));
         cluster.run_for(20 * MILLISECOND_US)?;

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use meridel_replica::{Cut, LaneId, LaneRange, Message, SizeClass, compute_checksum, extend_hash};
-use meridel_sim::{ClusterConfig, MILLISECOND_US, MessageKind, Retry, RuleAction};
+use meridel_sim::{ClusterConfig, MILLISECOND_US, MessageGroup, Retry, RuleAction};
 use meridel_types::{Hash, MAX_TRANSFER_COUNT};
 
 use crate::{forgery::*, support::*};
@@ -21,7 +21,7 @@ fn a_node_restarts_after_a_repeated_cut_of_a_replayed_block() -> TestResult {
         }
         false
     });
-    let rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::CommitVote], &[0, 1, 2, 3]);
+    let rule = cluster.block_groups(RuleAction::Drop, &[MessageGroup::CommitVote], &[0, 1, 2, 3]);
     for _ in 0..2 {
         cluster.read_accounts(leader, leader, Retry::Never);
         cluster.run_for(10 * MILLISECOND_US)?;
@@ -60,8 +60,8 @@ fn skipped_batches_count_against_the_bytes_of_a_branch() -> TestResult {
         (data.bytes.len() as u64, extend_hash(&Hash::ZERO, &batch.compute_signing_digest(), &batch));
     cluster.inject_copies(leader, &[follower], &Message::LaneData(data.into()));
     let vote_count = cluster.count_messages(move |envelope| {
-        (envelope.sender, envelope.recipient, envelope.get_kind())
-            == (follower, leader, MessageKind::PrepareVote)
+        (envelope.sender, envelope.recipient, envelope.get_group())
+            == (follower, leader, MessageGroup::PrepareVote)
     });
     for _ in 0..50 {
         let lane = LaneId { owner: leader as u8, class: SizeClass::Large };

@@ -2,7 +2,7 @@
 
 use meridel_replica::{Message, Settings};
 use meridel_sim::{
-    Cluster, DiskFault, MILLISECOND_US, MessageKind, NodeIndex, Retry, RuleAction, SECOND_US, Trigger,
+    Cluster, DiskFault, MILLISECOND_US, MessageGroup, NodeIndex, Retry, RuleAction, SECOND_US, Trigger,
     Violation, get_bank,
 };
 use meridel_types::{
@@ -19,7 +19,7 @@ fn a_leader_restored_from_a_backup_does_not_propose_twice() -> TestResult {
     let backup = cluster.copy_disk(leader);
 
     // The proposal gets no certificate, so no peer's answer mentions it.
-    let vote_rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::PrepareVote], &[0, 1, 2, 3]);
+    let vote_rule = cluster.block_groups(RuleAction::Drop, &[MessageGroup::PrepareVote], &[0, 1, 2, 3]);
     cluster.submit_batch(follower, "first");
     assert_eq!(cluster.run_until_trigger(Trigger::Proposal, SECOND_US)?, Some(leader));
     cluster.run_for(5 * MILLISECOND_US)?;
@@ -42,7 +42,7 @@ fn a_voter_is_fenced_again_when_its_adopted_certificate_closes_the_epoch() -> Te
     let backup = cluster.copy_disk(a);
 
     // One block turns the voters A B C D into A B X Y. A batch fills the window meanwhile.
-    let window_rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::PrepareVote], &[0, 1, 2, 3]);
+    let window_rule = cluster.block_groups(RuleAction::Hold, &[MessageGroup::PrepareVote], &[0, 1, 2, 3]);
     cluster.submit_batch(a, "filler");
     cluster.run_for(10 * MILLISECOND_US)?;
     for (new, old) in [(x, others[1]), (y, others[2])] {
@@ -53,7 +53,7 @@ fn a_voter_is_fenced_again_when_its_adopted_certificate_closes_the_epoch() -> Te
     cluster.run_for(10 * MILLISECOND_US)?;
 
     // Only A learns of the commit. It votes with X and Y, while B, C and D stay in epoch 0.
-    let commit_rule = cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &others);
+    let commit_rule = cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &others);
     cluster.remove_rule(window_rule);
     assert_eq!(cluster.run_until_trigger(Trigger::NewEpoch, SECOND_US)?, Some(a));
     let isolation = cluster.isolate_nodes(&others);
@@ -82,7 +82,7 @@ fn a_voter_is_fenced_again_when_its_adopted_certificate_closes_the_epoch() -> Te
 fn a_receipt_survives_a_power_loss_of_every_node() -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
     let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
-    let commit_rule = cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &followers);
+    let commit_rule = cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &followers);
     let saved = cluster.commit_batch(leader, "saved")?;
     (0..4).for_each(|node| cluster.crash_node(node));
     cluster.remove_rule(commit_rule);
@@ -194,7 +194,7 @@ fn recovery_orders_are_accepted_until_their_sum_exceeds_the_bound() -> TestResul
     let mut cluster = start_cluster(5, 1)?;
     cluster.commit_batch(0, "saved")?;
     replace_disks(&mut cluster, &[0, 1, 2])?;
-    let rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::CommitVote], &[0, 1, 2, 3, 4]);
+    let rule = cluster.block_groups(RuleAction::Drop, &[MessageGroup::CommitVote], &[0, 1, 2, 3, 4]);
     for (node, expected) in [(0, None), (1, None), (2, Some(ErrorCode::InvalidMotion))] {
         assert_eq!(apply_own_order(&mut cluster, node)?, expected, "node {node}");
     }

@@ -6,7 +6,7 @@ use meridel_adversary::Behavior;
 use meridel_ledger::{BatchRecords, Execution, Ledger};
 use meridel_replica::{Message, Proposal};
 use meridel_sim::{
-    Cluster, ClusterConfig, DiskFault, Envelope, MILLISECOND_US, MessageKind, NodeIndex, Retry, RuleAction,
+    Cluster, ClusterConfig, DiskFault, Envelope, MILLISECOND_US, MessageGroup, NodeIndex, Retry, RuleAction,
     SECOND_US, Violation, get_bank,
 };
 use meridel_types::{
@@ -89,7 +89,7 @@ fn voters_refuse_a_leader_that_orders_a_batch_under_the_old_rules() -> TestResul
     let mut cluster = Cluster::new(ClusterConfig { rules_version: 1, ..build_config(4, 1) }, 1);
     cluster.start()?;
     let Envelope { sender: leader, message, .. } = loop {
-        let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Proposal], &[0, 1, 2, 3]);
+        let rule = cluster.block_groups(RuleAction::Hold, &[MessageGroup::Proposal], &[0, 1, 2, 3]);
         cluster.run_for(MILLISECOND_US)?;
         if let Some(envelope) = cluster.take_rule(rule).pop() {
             break envelope;
@@ -224,7 +224,7 @@ fn a_proof_under_a_stolen_key_does_not_hide_one_under_the_next_key() -> TestResu
 
     // Both flags are proven while the motion is in a block that has not committed.
     let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
-    let rule = cluster.block_kinds(RuleAction::Hold, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
+    let rule = cluster.block_groups(RuleAction::Hold, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
     cluster.submit_motion(leader, MotionAction::DeclareKeyStolen { bank, key, replacement: None });
     cluster.run_for(10 * MILLISECOND_US)?;
     for proof in [old_proof, cluster.build_proof(OFFENDER)] {
@@ -259,7 +259,7 @@ fn a_voided_proof_hides_no_valid_one_at_any_node_and_in_any_order() -> TestResul
         cluster.settle()?;
         cluster.run_for(SECOND_US)?;
         let (leader, proofs) = (cluster.get_leader(), [old_proof, cluster.build_proof(OFFENDER)]);
-        let rule = cluster.block_kinds(RuleAction::Hold, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
+        let rule = cluster.block_groups(RuleAction::Hold, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
         cluster.submit_motion(leader, MotionAction::DeclareKeyStolen { bank, key, replacement: None });
         cluster.run_for(10 * MILLISECOND_US)?;
         let node = if is_leader { leader } else { cluster.list_followers()[0] };

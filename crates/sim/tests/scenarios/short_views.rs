@@ -46,7 +46,7 @@ fn consecutive_epoch_changes_do_not_starve_batches() -> TestResult {
 fn copies_of_ordered_batches_use_up_no_block() -> TestResult {
     let mut cluster = start_relayed_cluster()?;
     let (view, nodes) = (cluster.get_status(0).view, Vec::from_iter(0..VOTER_COUNT));
-    cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &nodes);
+    cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &nodes);
     for node in nodes {
         cluster.submit_load_batch(node, 10);
     }

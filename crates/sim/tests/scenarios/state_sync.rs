@@ -2,7 +2,7 @@
 
 use meridel_replica::{CertifiedSnapshot, Message, Progress, SyncRequest};
 use meridel_sim::{
-    Cluster, DiskFault, Envelope, MessageKind, Retry, RuleAction, RuleId, SECOND_US, Violation, get_bank,
+    Cluster, DiskFault, Envelope, MessageGroup, Retry, RuleAction, RuleId, SECOND_US, Violation, get_bank,
 };
 use meridel_types::{
     BatchResult, DAY_MS, EntryBody, ErrorCode,
@@ -138,7 +138,7 @@ fn a_snapshot_that_misstates_the_duplicate_window_is_fetched_elsewhere() -> Test
     for edit in edits {
         let mut cluster = prepare_cluster(Some(edit))?;
         let is_honest_sync = |envelope: &Envelope| {
-            envelope.sender != 0 && envelope.recipient == NODE && envelope.get_kind() == MessageKind::Sync
+            envelope.sender != 0 && envelope.recipient == NODE && envelope.get_group() == MessageGroup::Sync
         };
         let rule = cluster.add_rule(RuleAction::Drop, is_honest_sync);
         cluster.start_node(NODE)?;

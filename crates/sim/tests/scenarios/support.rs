@@ -5,8 +5,8 @@ use std::{cell::Cell, rc::Rc};
 use meridel_consensus::LeaderSchedule;
 use meridel_replica::{Message, Settings, VoteRouting};
 use meridel_sim::{
-    Cluster, ClusterConfig, Envelope, MILLISECOND_US, MessageKind, NodeIndex, OperationId, Retry, RuleAction,
-    RuleId, Violation, get_bank,
+    Cluster, ClusterConfig, Envelope, MILLISECOND_US, MessageGroup, NodeIndex, OperationId, Retry,
+    RuleAction, RuleId, Violation, get_bank,
 };
 use meridel_types::{
     Entry, EntryBody, ErrorCode, Item, MotionAction, Receipt,
@@ -15,8 +15,8 @@ use meridel_types::{
 
 pub type TestResult = Result<(), Violation>;
 
-pub const COMMIT_MESSAGES: &[MessageKind] =
-    &[MessageKind::CommitVote, MessageKind::CommitCertificate, MessageKind::Sync];
+pub const COMMIT_MESSAGES: &[MessageGroup] =
+    &[MessageGroup::CommitVote, MessageGroup::CommitCertificate, MessageGroup::Sync];
 
 /// Selects lanes, with which votes go to every voter, so that a rule can decide which nodes complete a certificate.
 pub fn build_config(voter_count: usize, fault_bound: u16) -> ClusterConfig {
@@ -67,11 +67,11 @@ pub trait Script {
     fn wait_for_receipts(&mut self, operations: &[OperationId], limit_us: u64) -> TestResult;
     /// Delivers `message` at once to each of `recipients`.
     fn inject_copies(&mut self, sender: NodeIndex, recipients: &[NodeIndex], message: &Message);
-    /// Applies `action` to the messages of `kinds` that are sent to any of `recipients`.
-    fn block_kinds(
+    /// Applies `action` to the messages of `groups` that are sent to any of `recipients`.
+    fn block_groups(
         &mut self,
         action: RuleAction,
-        kinds: &'static [MessageKind],
+        groups: &'static [MessageGroup],
         recipients: &[NodeIndex],
     ) -> RuleId;
     /// Drops all messages between `side` and the other nodes, and leaves the connections open.
@@ -198,15 +198,15 @@ impl Script for Cluster {
         }
     }
 
-    fn block_kinds(
+    fn block_groups(
         &mut self,
         action: RuleAction,
-        kinds: &'static [MessageKind],
+        groups: &'static [MessageGroup],
         recipients: &[NodeIndex],
     ) -> RuleId {
         let recipients = recipients.to_vec();
         self.add_rule(action, move |envelope| {
-            recipients.contains(&envelope.recipient) && kinds.contains(&envelope.get_kind())
+            recipients.contains(&envelope.recipient) && groups.contains(&envelope.get_group())
         })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meridel_ledger::{BatchRecords, Execution, Ledger};
 use meridel_replica::{Message, Proposal};
 use meridel_sim::{
-    Cluster, ClusterConfig, DiskFault, Envelope, MILLISECOND_US, MessageKind, NodeIndex, RuleAction,
+    Cluster, ClusterConfig, DiskFault, Envelope, MILLISECOND_US, MessageGroup, NodeIndex, RuleAction,
     SECOND_US, Violation, get_bank,
 };
 use meridel_types::{
@@ -221,7 +221,7 @@ fn voters_refuse_a_leader_that_orders_a_retry_as_a_conflict() -> TestResult {
         let retry = settle_weekly_batches(&mut cluster, 2)?.remove(0);
         reset_time(&mut cluster)?;
         let (leader, size) = (cluster.get_leader(), cluster.get_ledger_size());
-        let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Proposal], &[0, 1, 2, 3]);
+        let rule = cluster.block_groups(RuleAction::Hold, &[MessageGroup::Proposal], &[0, 1, 2, 3]);
         let replaced = cluster.submit_batch(leader, "replaced");
         cluster.run_for(20 * MILLISECOND_US)?;
         let Some(envelope) = cluster.take_rule(rule).pop() else {
