@@ -26,7 +26,7 @@ use anyhow::Context;
 pub use command::{COMMAND_CAPACITY, Command, Reply};
 pub use config::*;
 pub use log_writer::LogWriter;
-use meridel_network::tls::{ClientAuthentication, Identity, build_server_config};
+use meridel_tls::{ClientAuthentication, Identity, build_server_config};
 use meridel_types::{BankId, Error, Genesis, MemberRecord, SecretKey};
 pub use reload::{ReloadRequest, listen_for_reloads, request_reload};
 use rustls::ServerConfig;

@@ -13,7 +13,7 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meridel_keystore::KeyFile;
-use meridel_network::tls;
+use meridel_tls as tls;
 use meridel_types::{
     BankId, KeyRole, PublicKey, SecretKey,
     api::{Request, Response},

@@ -11,6 +11,7 @@ use std::{
 
 use foldhash::HashMap;
 use meridel_replica::Channel;
+use meridel_tls::{self as tls, ClientAuthentication, Identity};
 use meridel_types::{Hash, PublicKey};
 use parking_lot::RwLock;
 use tokio::{
@@ -27,7 +28,6 @@ use crate::{
     NetworkConfig,
     handshake::{MAX_HEARTBEAT_INTERVAL_S, Outcome, Preamble, exchange_preambles},
     link::{CHANNELS, Link},
-    tls::{self, ClientAuthentication, Identity},
 };
 
 const LISTEN_BACKLOG: u32 = 4096;

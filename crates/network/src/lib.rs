@@ -1,4 +1,4 @@
-//! Mutual TLS with pinned keys, and the peer network. docs/configuration.md describes the protocol.
+//! The peer network, over mutual TLS with pinned keys. docs/configuration.md describes the protocol.
 //!
 //! [`Network`] lives on the node's thread and moves messages on established connections. A second
 //! thread accepts, dials and runs handshakes, so that unauthenticated traffic never delays a vote.
@@ -13,7 +13,6 @@ mod link;
 mod network;
 mod peer;
 mod readiness;
-pub mod tls;
 
 pub use config::*;
 pub use file_limit::*;

@@ -11,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use foldhash::HashMap;
 use meridel_replica::{Channel, Message};
+use meridel_tls::Identity;
 use meridel_types::{BankId, Hash, MemberRecord, SecretKey};
 use tokio::{
     sync::mpsc,
@@ -27,7 +28,6 @@ use crate::{
     link::{CHANNELS, Link},
     peer::Peer,
     readiness::ReadyQueue,
-    tls::Identity,
 };
 
 /// For each channel, what one peer may deliver in a round before the next peer gets its turn.

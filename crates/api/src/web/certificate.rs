@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meridel_network::tls::{self, ClientAuthentication};
+use meridel_tls::{self as tls, ClientAuthentication};
 use rustls::{
     ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},

@@ -35,7 +35,7 @@ async fn fetch_genesis(
 ) -> HttpResponse {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(certificate.clone()).unwrap();
-    let builder = rustls::ClientConfig::builder_with_provider(meridel_network::tls::get_provider());
+    let builder = rustls::ClientConfig::builder_with_provider(meridel_tls::get_provider());
     let config = builder
         .with_safe_default_protocol_versions()
         .unwrap()

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use meridel_api::{ApiConfig, ApiContext, ApiHandle, Command, Reply, start_api};
-use meridel_network::tls::{Identity, build_client_config, get_server_name};
+use meridel_tls::{Identity, build_client_config, get_server_name};
 use meridel_types::{
     api::{ClientFrame, Request, Response, STREAM_PREAMBLE, ServerFrame},
     testing::TestConsortium,

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use meridel_client::{Client, ClientConfig, NodeEndpoint, Verifier};
 use meridel_keystore::KeyFile;
-use meridel_network::tls;
+use meridel_tls as tls;
 use meridel_types::{testing::derive_secrets, *};
 use tokio::{net::TcpListener, sync::watch};
 

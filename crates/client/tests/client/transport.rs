@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use meridel_client::{Client, ClientOptions, NodeEndpoint, Verifier};
-use meridel_network::tls;
+use meridel_tls as tls;
 use meridel_types::{Addresses, MotionAction, api::ClientFrame};
 use tokio::{
     io,

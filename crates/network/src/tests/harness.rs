@@ -8,6 +8,7 @@ use std::{
 };
 
 use meridel_replica::{Channel, Fragment, Message, Progress};
+use meridel_tls as tls;
 use meridel_types::{
     BankId, Hash, MemberRecord, MemberSecrets, MemberStatus, SignatureScheme,
     testing::{build_test_member, derive_secrets},
@@ -19,7 +20,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::{Network, NetworkConfig, NetworkEvent, handshake::Preamble, tls};
+use crate::{Network, NetworkConfig, NetworkEvent, handshake::Preamble};
 
 pub const CHAIN_ID: Hash = Hash([7; 32]);
 pub const TIMEOUT: Duration = Duration::from_secs(40);

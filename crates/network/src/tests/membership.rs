@@ -1,9 +1,10 @@
 use meridel_replica::Channel;
+use meridel_tls as tls;
 use meridel_types::Hash;
 use tokio::io::AsyncReadExt;
 
 use super::harness::*;
-use crate::{BootstrapKey, NetworkConfig, PeerOverride, handshake::Preamble, tls};
+use crate::{BootstrapKey, NetworkConfig, PeerOverride, handshake::Preamble};
 
 /// Starts bank 0, which knows bank 1 but cannot dial it.
 fn start_listening_node() -> ([TestNode; 1], ClosedPort) {
