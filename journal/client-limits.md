@@ -57,5 +57,5 @@ counts its own wake-ups rather than the clock, so that a paused process does not
 
 Logging wrote to standard error on the voting thread. Making the descriptor non-blocking would change it for every process that shares
 the pipe. `tracing-appender` bounds its queue in lines rather than bytes, and covers neither a panic message nor the final error, either
-of which would keep a failed node alive on a full pipe. So a small writer queues 1 MiB for a thread of its own, takes over the panic
+of which would keep a failed node alive on a full pipe. Its guard reports no result, and prints to standard output if the queue is full. So a small writer queues 1 MiB for a thread of its own, takes over the panic
 message, and points standard error at /dev/null if its last lines are not read within a second.

@@ -33,7 +33,7 @@ after it has executed. The peer protocol changes.
 
 **Limits.** A node with an empty disk follows whichever history it gets first. A stale node's timeouts still carry no root, and can mark intact nodes as having lost data.
 
-**Tests.** `other_histories.rs` in the simulator's scenarios.
+**Tests.** `other_histories.rs` in the simulator's scenarios. With the checks removed, each of its five tests failed.
 
 ## A follower did not notice that its index was deleted
 
