@@ -27,8 +27,9 @@ pub struct Observer {
     /// The view may be ahead of the replica's, which lacks the blocks that a rule has changed.
     pub progress: Progress,
     pub view_start_us: u64,
-    /// `None` before the first status.
-    leader_schedule: Option<LeaderSchedule>,
+    /// The schedule, and the offset into `voters` with which it gives the leader of the newest status. A replaced
+    /// key or an admission makes the epoch's order of voters differ from `voters`.
+    leader_schedule: Option<(LeaderSchedule, usize)>,
     timeout_senders: BTreeMap<u64, BTreeSet<BankId>>,
     next_status_us: u64,
     pub newest_messages: BTreeMap<MessageKind, Message>,
@@ -79,9 +80,12 @@ impl Observer {
                 self.voters.iter().copied().filter(|bank| !self.coalition.contains_bank(*bank)).collect();
             self.progress = Progress { epoch: status.epoch, ..Progress::default() };
             (self.fault_bound, self.view_start_us) = (status.fault_bound.into(), now.monotonic_us);
-            self.leader_schedule = Some(LeaderSchedule::new(status.epoch, status.voter_count.into()));
             self.timeout_senders.clear();
         }
+        let schedule = LeaderSchedule::new(status.epoch, self.voters.len());
+        let leader_index = self.voters.iter().position(|bank| *bank == status.leader).unwrap_or(0);
+        let offset = leader_index + self.voters.len() - usize::from(schedule.find_leader(status.view));
+        self.leader_schedule = Some((schedule, offset));
         (self.progress.ledger_size, self.progress.committed_rank) =
             (status.ledger_size, status.committed_rank);
         self.enter_view(now, status.epoch, status.view);
@@ -170,14 +174,10 @@ impl Observer {
         }
     }
 
-    /// Returns this member before the first status. The first voter stands in for one that a motion has admitted.
+    /// Returns this member before the first status.
     fn find_leader_of(&self, view: u64) -> BankId {
-        let Some(schedule) = self.leader_schedule else { return self.bank };
-        *self
-            .voters
-            .get(usize::from(schedule.find_leader(view)))
-            .or(self.voters.first())
-            .unwrap_or(&self.bank)
+        let Some((schedule, offset)) = self.leader_schedule else { return self.bank };
+        self.voters[(offset + usize::from(schedule.find_leader(view))) % self.voters.len()]
     }
 
     pub fn find_leader(&self, view_offset: usize) -> BankId {
