@@ -39,6 +39,17 @@ tests:
               summary: "No gateway has the bank's current payment key."
   - interval: 1m
     input_series:
+      - { series: 'meridel_gateway_ledger_time_lead_seconds', values: 130x9 131x9 }
+    alert_rule_test:
+      - { alertname: MeridelGatewayLedgerTimeAhead, eval_time: 9m }
+      - alertname: MeridelGatewayLedgerTimeAhead
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The gateway pays nothing, because ledger time is ahead of its clock. Run `meridel doctor` on its host."
+  - interval: 1m
+    input_series:
       - { series: 'meridel_gateway_longest_wait_seconds', values: 2x9 90x9 }
     alert_rule_test:
       - { alertname: MeridelGatewayPaymentDelayed, eval_time: 9m }

@@ -21,6 +21,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No gateway has the bank's current payment key."
+      - alert: MeridelGatewayLedgerTimeAhead
+        expr: meridel_gateway_ledger_time_lead_seconds > 130
+        labels: { severity: critical }
+        annotations:
+          summary: "The gateway pays nothing, because ledger time is ahead of its clock. Run `meridel doctor` on its host."
       - alert: MeridelGatewayPaymentDelayed
         expr: meridel_gateway_longest_wait_seconds > 60
         labels: { severity: critical }

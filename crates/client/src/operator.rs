@@ -15,15 +15,6 @@ impl Client {
         self.call_entry_node(Request::GetNodeStatus, extract_node_status).await
     }
 
-    /// Returns the wall clock of the first node that answers.
-    pub async fn fetch_node_clock_ms(&self) -> Result<u64, ClientError> {
-        self.call_with_failover(CallKind::Lookup, |node| async move {
-            let status = extract_node_status(node.call(&Request::GetNodeStatus).await?);
-            status.map(|status| status.clock_ms).ok_or_else(NodeFailure::from_unexpected_response)
-        })
-        .await
-    }
-
     /// Returns the voting keys with which the entry node can sign.
     pub async fn get_voting_keys(&self) -> Result<Vec<VotingKey>, ClientError> {
         self.call_entry_node(Request::GetVotingKeys, |response| match response {

@@ -19,6 +19,7 @@ use meridel_types::{
 use crate::{
     identity::{BatchContent, Identity},
     journal::{Attempt, Delay, Journal, Verdict},
+    ledger_time::check_ledger_time,
     message::{Message, Payment},
     result::{PaymentResult, Refusal, is_conflict},
 };
@@ -151,7 +152,7 @@ impl Driver {
         } else {
             unused_signer = Some(sign_batch);
         }
-        if matches!(verdict, Verdict::Refuse(_) | Verdict::Wait(Delay::TimeAhead(_))) {
+        if matches!(verdict, Verdict::Refuse(_)) {
             let entries = self.journal.search_date_window(payment, *ledger).await?;
             if !entries.is_empty() {
                 let found =
@@ -216,7 +217,6 @@ impl Driver {
                 PaymentResult::Refused(Refusal::from_rejection(rejection.reason.with(message)))
             }
             Verdict::Wait(Delay::Behind { cause, .. }) => bail!(cause),
-            Verdict::Wait(Delay::TimeAhead(_)) => bail!(Delay::TIME_AHEAD_CAUSE),
             Verdict::Wait(Delay::WithdrawalRequested) => {
                 bail!(
                     "the withdrawal of batch {:?} is requested, and not confirmed yet",
@@ -280,6 +280,7 @@ impl Driver {
         let mut stale_check_count = 0;
         loop {
             let (VerifiedRead { ledger, halt, .. }, arrival) = self.scan_history().await?;
+            check_ledger_time(ledger.time_ms)?;
             self.journal.prune_history(ledger.time_ms).await?;
             let accepted_at_ms = ledger.time_ms.saturating_sub(1 + (arrival - start).as_millis() as u64);
             let expires_at_ms = payment.compute_expiry_ms(accepted_at_ms, validity_ms);

@@ -13,6 +13,7 @@ mod history_service;
 mod http;
 mod identity;
 pub mod journal;
+mod ledger_time;
 pub mod lookup;
 pub mod message;
 mod monitoring;
@@ -53,7 +54,7 @@ use crate::{
     journal::{BackupSummary, GatewayLock, Journal},
     message::FileParser,
     monitoring::Monitor,
-    submitter::{LedgerClock, Submitter},
+    submitter::Submitter,
 };
 
 const WORKER_THREAD_COUNT: usize = 4;
@@ -201,15 +202,11 @@ fn bind_server(config: &GatewayConfig, tls: Option<ServerConfig>, member_count: 
     HttpServer::bind(config.listen, tls, limits)
 }
 
-/// Prunes by verified ledger time, so a wrong local clock deletes nothing.
+/// Prunes by a ledger time that the local clock does not contradict, so neither deletes anything alone.
 async fn prune_periodically(journal: Journal, submitter: Arc<Submitter>, retention_days: u32) {
     journal.wait_for_first_scan().await;
-    let mut clock = submitter.clock.subscribe();
     loop {
-        let Ok(Some(LedgerClock { time_ms, .. })) = clock.wait_for(Option::is_some).await.map(|clock| *clock)
-        else {
-            return;
-        };
+        let time_ms = submitter.ledger_time.wait_for_time_ms().await;
         let cutoff_ms = time_ms.saturating_sub(u64::from(retention_days) * DAY_MS);
         if let Err(error) = journal.prune_history(time_ms).await.and(journal.prune_payments(cutoff_ms).await)
         {

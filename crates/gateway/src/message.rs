@@ -194,13 +194,9 @@ impl Payment {
         self.window.get_latest_ms().min(self.batch.get_window_ms().end - 1)
     }
 
-    /// Whether later payments of its priority must wait while it has no result. It is due and cannot be signed,
-    /// but may settle after its suspension, or after a reset of `ledger_time_ms` to `confirmed_time_ms`.
-    pub(crate) fn is_barrier(&self, is_suspended: bool, ledger_time_ms: u64, confirmed_time_ms: u64) -> bool {
-        (is_suspended || confirmed_time_ms < ledger_time_ms)
-            && self.window.get_earliest_ms() <= ledger_time_ms
-            && confirmed_time_ms <= self.get_last_ms()
-            && (is_suspended || self.get_last_ms() < ledger_time_ms)
+    /// Whether `ledger_time_ms` is between its earliest time and [`Self::get_last_ms`].
+    pub(crate) fn is_due(&self, ledger_time_ms: u64) -> bool {
+        (self.window.get_earliest_ms()..=self.get_last_ms()).contains(&ledger_time_ms)
     }
 
     /// Returns the last ledger time at which the payment may settle, if it has been due for

@@ -3,7 +3,7 @@
 //! Each priority has a chain of its own. A batch names only a predecessor that was accepted before it,
 //! so copies that were signed at different times, or before a restart, cannot wait for each other.
 //! After a failure, a chain is sent again as a whole from the failed payment on.
-//! No payment is signed behind a barrier of its priority; see [`Payment::is_barrier`].
+//! No payment is signed behind a barrier of its priority, which is a suspended payment that is due.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -403,10 +403,10 @@ impl Queue {
     }
 
     /// Finds the first barrier of each priority, and releases the payments before it. Call it once in each round.
-    pub fn update_barriers(&mut self, ledger_time_ms: u64, confirmed_time_ms: u64) {
+    pub fn update_barriers(&mut self, ledger_time_ms: u64) {
         let mut barriers = [None; 2];
         for Slot { candidate: Candidate { sequence, payment, is_suspended, .. }, .. } in self.slots.values() {
-            if payment.is_barrier(*is_suspended, ledger_time_ms, confirmed_time_ms) {
+            if *is_suspended && payment.is_due(ledger_time_ms) {
                 barriers[payment.priority as usize].get_or_insert(*sequence);
             }
         }
@@ -419,7 +419,7 @@ impl Queue {
             released.into_iter().for_each(|sequence| self.end_hold(sequence));
             signed.into_iter().for_each(|sequence| self.restart_attempt(sequence));
             // Only a check finds the entry of a copy from another client, or from before the suspension.
-            if let Some(sequence) = barrier.filter(|sequence| self.slots[sequence].candidate.is_suspended) {
+            if let Some(sequence) = barrier {
                 self.end_hold(sequence);
             }
         }
@@ -786,26 +786,18 @@ mod tests {
 
     #[test]
     fn only_a_payment_that_can_still_settle_is_a_barrier() {
-        // The offsets are from the last time of the payment.
-        for (is_suspended, ledger_offset_ms, confirmed_offset_ms, expected) in [
-            (false, 0, 0, false),
-            (false, 0, -1, false),
-            (false, 1, 0, true),
-            (false, 2, 1, false),
-            (true, 0, 0, true),
-            (true, 1, 0, true),
-            (true, 1, 1, false),
-        ] {
+        // The offset is from the last time of the payment.
+        for (is_suspended, offset_ms, expected) in
+            [(false, 0, false), (false, 1, false), (true, 0, true), (true, 1, false)]
+        {
             let mut queue = build_queue(&[Priority::Normal, Priority::Normal, Priority::Urgent]);
             is_suspended.then(|| suspend_payment(&mut queue, 0));
-            let [ledger_time_ms, confirmed_time_ms] = [ledger_offset_ms, confirmed_offset_ms]
-                .map(|offset_ms| get_last_ms(&queue).saturating_add_signed(offset_ms));
-            queue.update_barriers(ledger_time_ms, confirmed_time_ms);
+            queue.update_barriers(get_last_ms(&queue) + offset_ms);
             assert_eq!(
                 [0, 1, 2].map(|sequence| is_behind_barrier(&queue, sequence)),
                 [false, expected, false],
                 "{:?}",
-                (is_suspended, ledger_offset_ms, confirmed_offset_ms)
+                (is_suspended, offset_ms)
             );
         }
     }
@@ -816,28 +808,27 @@ mod tests {
         let candidates = queue.list_candidates(10, Instant::now());
         let _conditions = [1, 2].map(|sequence| queue.start_submission(sequence));
         suspend_payment(&mut queue, 0);
-        queue.update_barriers(10, 10);
+        queue.update_barriers(10);
         queue.repeat_attempt(1);
         queue.hold_payment(&candidates[1], build_hold(u64::MAX, true), "");
         assert!(!queue.has_finished_barrier());
         queue.remove_payment(0, PaymentResult::Refused(Refusal::from_withdrawal()));
         assert!(queue.has_finished_barrier());
         queue.repeat_attempt(2);
-        queue.update_barriers(10, 10);
+        queue.update_barriers(10);
         assert_eq!(list_sequences(&mut queue, 10), [1, 2]);
     }
 
-    /// It supplies the wrong `confirmed_time_ms` itself, so it detects only a fix in the queue.
     #[test]
     fn known_issue_later_payments_pass_an_unrecorded_refusal_if_the_local_clock_is_ahead_too() {
         let mut queue = build_queue(&[Priority::Normal; 2]);
         let correct_time_ms = get_last_ms(&queue);
         let wrong_time_ms = correct_time_ms + meridel_types::DAY_MS;
         queue.start_resolution(0);
-        queue.update_barriers(wrong_time_ms, wrong_time_ms);
+        queue.update_barriers(wrong_time_ms);
         let has_passed = list_sequences(&mut queue, wrong_time_ms) == [1] && !is_behind_barrier(&queue, 1);
         queue.repeat_attempt(0);
-        queue.update_barriers(correct_time_ms, correct_time_ms);
+        queue.update_barriers(correct_time_ms);
         assert_eq!(list_sequences(&mut queue, correct_time_ms)[0], 0);
         assert!(has_passed, "the known issue is fixed");
     }

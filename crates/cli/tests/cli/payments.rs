@@ -106,10 +106,11 @@ fn concurrent_journals_of_one_bank_pay_each_uetr_once() {
 
 #[test]
 fn submit_pays_a_batch_id_once_and_only_on_its_value_date() {
-    let workspace = Workspace::new();
+    let mut workspace = Workspace::new();
     let devnet = workspace.create_cluster(4);
     let clock = ShiftedClock::build(&workspace.get_path(".")).unwrap();
-    // Only the nodes' clocks are shifted: the local clock of `submit` decides nothing.
+    // The local clock of `submit` is always ahead, and decides nothing.
+    workspace.clock = Some(clock.add_offset(365 * 86_400));
     let start_at_noon = |day_count: u16| {
         let date = Date(workspace.date.0 + day_count);
         let offset_ms = (date.get_start_ms() + DAY_MS / 2) as i64 - clock.get_unix_ms() as i64;

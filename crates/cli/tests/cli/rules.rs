@@ -167,8 +167,12 @@ fn the_runbook_recovers_from_a_ledger_time_that_is_a_year_ahead() {
     assert_eq!(submit_uetr(&devnet, 0, "ahead", 2, ahead_ms), (2, Outcome::Settled));
     // Each stop writes a checkpoint, whose table lacks the records that have expired.
     restart_with_clock(&devnet, &clock);
-    let refusal = workspace.run_failing(&workspace.build_payment(&config, "refused"), "the ledger's date");
-    assert_eq!(refusal.exit_code, 5, "a copy can settle after the reset");
+    // By the wrong time, the first payment is late and the second is due.
+    let late = workspace.build_payment(&config, "refused");
+    let dates = [workspace.date, Date::from_unix_ms(ahead_ms)].map(|date| date.to_string());
+    for command in [&late, &late.replace(&dates[0], &dates[1])] {
+        assert_eq!(workspace.run_failing(command, "ahead of this machine's clock").exit_code, 5);
+    }
     let report = workspace.run_failing(&format!("doctor {config}"), "1 of").json;
     let is_error = |check: &&Value| check["level"] == "error";
     let check = report["checks"].as_array().unwrap().iter().find(is_error).unwrap();

@@ -118,7 +118,7 @@ async fn admit_payment(
     view: Option<LedgerView>,
 ) -> Result<AdmissionStep, Error> {
     let (submitter, monitor) = (Arc::clone(&gateway.submitter), Arc::clone(&gateway.monitor));
-    let ledger_time_ms = submitter.estimate_ledger_time_ms();
+    let ledger_time_ms = submitter.ledger_time.estimate_time_ms();
     let time_ms = ledger_time_ms.unwrap_or_else(get_unix_ms);
     let (payment, fence) =
         (Arc::new(add_origin(token, payment, time_ms)), check_fence(submitter.is_fenced()));
@@ -126,7 +126,8 @@ async fn admit_payment(
     let allows_resumption = fence.is_ok() && !is_premature;
     let capacity = fence.and_then(|()| {
         if ledger_time_ms.is_none() && token.limits.has_daily_amount() {
-            let cause = "daily_amount needs the ledger's date, and the ledger was not read since the start";
+            let cause = "daily_amount needs the ledger's date, and since the start the ledger was unreadable \
+                or its time was ahead of this machine's clock";
             return Err(ErrorCode::Unavailable.with(cause));
         }
         check_capacity(gateway, payment.window.get_earliest_ms() > time_ms)

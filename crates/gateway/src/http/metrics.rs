@@ -20,7 +20,7 @@ pub(super) async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl Int
         (queue.get_backlog(), queue.find_longest_wait(), queue.count_suspended_payments())
     };
     let Credentials { certificate_expiry_s, has_reload_failed, .. } = *gateway.credentials.borrow();
-    let read_age = submitter.clock.borrow().map(|clock| clock.instant.elapsed());
+    let read_age = submitter.ledger_time.get_read_age();
     let journal_sizes = ["sqlite", "sqlite-wal"].map(|extension| path.with_extension(extension).metadata());
     let journal_bytes: u64 = journal_sizes.iter().flatten().map(|metadata| metadata.len()).sum();
     let count = |count: usize| Some(count as f64);
@@ -50,6 +50,11 @@ pub(super) async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl Int
             Some(submitter.is_fenced().into()),
         ),
         ("ledger_read_age_seconds", "Since the last verified read", read_age.map(|age| age.as_secs_f64())),
+        (
+            "ledger_time_lead_seconds",
+            "The time of that read minus the local time",
+            submitter.ledger_time.get_lead_ms().map(|lead_ms| lead_ms as f64 / 1000.0),
+        ),
         ("journal_bytes", "The size of the journal", Some(journal_bytes as f64)),
         (
             "disk_free_bytes",

@@ -1,10 +1,9 @@
 //! Whether a payment may be signed, and its result if not. Only the verified history and its ledger
-//! time decide that. A local clock can only postpone a refusal.
+//! time decide that.
 
 use std::sync::Arc;
 
 use anyhow::Result;
-use meridel_client::compute_confirmed_time_ms;
 use meridel_iso20022::Rejection;
 use meridel_types::{DAY_MS, Date, Error, Hash, LedgerCommitment};
 
@@ -64,8 +63,6 @@ pub(crate) enum Verdict {
 pub(crate) enum Delay {
     /// Its window has not begun.
     Early(Rejection),
-    /// Only a ledger time that is ahead has closed its date window.
-    TimeAhead(Rejection),
     /// Another message with the same payment has no result. `sequence` is that of the gateway's.
     Behind { cause: String, sequence: Option<u64> },
     /// Like `Behind`, and this check has ended the suspension of the payment `blocker`.
@@ -80,10 +77,6 @@ pub(crate) enum Delay {
     NoKey { expires_at_ms: u64 },
 }
 
-impl Delay {
-    pub const TIME_AHEAD_CAUSE: &str = "the ledger's date is past the date window, but ahead of the clocks here and at a node; run `meridel doctor`";
-}
-
 impl Journal {
     /// The history must be indexed up to the ledger of `attempt`, from a fresh read. The check is queued
     /// at once, so that several share a commit.
@@ -91,21 +84,7 @@ impl Journal {
         &self,
         attempt: Attempt,
     ) -> impl Future<Output = Result<Verdict, Error>> + use<> {
-        let (client, end_ms) = (self.client.clone(), attempt.payment.batch.get_window_ms().end);
-        let check = self.database.run_operation(move |records| check_payment(records, &attempt));
-        async move {
-            Ok(match check.await? {
-                // A wrong local clock alone must not postpone a result, and neither must one node.
-                Verdict::Wait(Delay::TimeAhead(rejection))
-                    if Box::pin(client.fetch_node_clock_ms())
-                        .await
-                        .is_ok_and(|clock_ms| clock_ms >= end_ms) =>
-                {
-                    Verdict::Refuse(Refusal::from_rejection(rejection))
-                }
-                verdict => verdict,
-            })
-        }
+        self.database.run_operation(move |records| check_payment(records, &attempt))
     }
 }
 
@@ -285,7 +264,6 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
         (Some(verdict), _) => verdict,
         (None, Timing::Due) => Verdict::Sign { expires_at_ms },
         (None, Timing::Early(rejection)) => Verdict::Wait(Delay::Early(rejection)),
-        (None, Timing::TimeAhead(rejection)) => Verdict::Wait(Delay::TimeAhead(rejection)),
         // The copy was signed for another statement of the times. It decides within its own expiry.
         (None, Timing::Late(_)) if may_settle => Verdict::Sign { expires_at_ms },
         // Until the day of its signature ends, an expired copy can still be ordered, and then uses up the id.
@@ -344,10 +322,7 @@ fn has_due_predecessor(records: Records, attempt: &Attempt, sequence: u64) -> Re
         let is_due = match find_verdict(records, &earlier)?.0 {
             Verdict::Sign { .. } => true,
             Verdict::Retry { .. } => false,
-            _ => {
-                let (is_suspended, time_ms) = (is_suspended(records, sequence)?, attempt.ledger.time_ms);
-                earlier.payment.is_barrier(is_suspended, time_ms, compute_confirmed_time_ms(time_ms))
-            }
+            _ => is_suspended(records, sequence)? && earlier.payment.is_due(attempt.ledger.time_ms),
         };
         if is_due {
             return Ok(true);

@@ -1,6 +1,5 @@
 //! Compares the stated times and the date of a payment with ledger time.
 
-use meridel_client::compute_confirmed_time_ms;
 use meridel_iso20022::{Reason, Rejection};
 use meridel_types::{DAY_MS, Date};
 
@@ -16,9 +15,6 @@ pub(super) enum Timing {
     Late(Rejection),
     /// Its date is outside the ledger's window, or its earliest time is too distant.
     Unorderable(Rejection),
-    /// Its date window has ended in ledger time, but not by the local clock. A refusal would not be final:
-    /// after a reset of ledger time, any copy that a library has signed can be ordered again.
-    TimeAhead(Rejection),
 }
 
 pub(super) fn check_times(payment: &Payment, ledger_time_ms: u64) -> Timing {
@@ -45,11 +41,7 @@ pub(super) fn check_times(payment: &Payment, ledger_time_ms: u64) -> Timing {
                 batch.date,
                 Date::from_unix_ms(ledger_time_ms)
             ));
-            let unconfirmed_ms = compute_confirmed_time_ms(ledger_time_ms) + 1..=ledger_time_ms;
-            match unconfirmed_ms.contains(&batch.get_window_ms().end) {
-                true => Timing::TimeAhead(rejection),
-                false => Timing::Unorderable(rejection),
-            }
+            Timing::Unorderable(rejection)
         }
     }
 }

@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meridel_client::{Client, ClientConfig, compute_confirmed_time_ms, get_unix_ms};
+use meridel_client::{Client, ClientConfig, get_unix_ms};
 use meridel_types::{Batch, Date, Error, ErrorCode, KeyHandle, LedgerCommitment, MemberRecord, SignedBatch};
 use tokio::{
     sync::{Notify, oneshot, watch},
@@ -28,6 +28,7 @@ use self::withdrawal_key::WithdrawalKeyStore;
 use crate::{
     driver::{Driver, is_stale_check},
     journal::{Attempt, Delay, LedgerView, PendingPayment, StoredPayment, Verdict},
+    ledger_time::{LedgerClock, LedgerTime, TimeAheadError},
     message::Payment,
     monitoring::Monitor,
     result::PaymentResult,
@@ -49,8 +50,7 @@ pub(crate) const FENCE_CAUSE: &str = "this gateway does not have the bank's curr
     install that key, or use the gateway that has it";
 const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or an earlier release may have misread its file; \
     send it again, or withdraw it; if it gets 409, withdraw it and send it under a new id";
-const BARRIER_CAUSE: &str = "an earlier payment of its priority is suspended, or is late only by a ledger time \
-    that is ahead; GET /v1/held lists it";
+const BARRIER_CAUSE: &str = "an earlier payment of its priority is suspended; GET /v1/held lists it";
 const WITHDRAWAL_CAUSE: &str =
     "its withdrawal is requested, and is confirmed once the ledger has recorded it";
 /// An estimated expiry within this error is kept, which saves a sync.
@@ -72,27 +72,11 @@ struct CancellationError;
 /// A fresh read of the ledger.
 struct LedgerRead {
     ledger: LedgerCommitment,
-    clock: LedgerClock,
+    clock: Result<LedgerClock, TimeAheadError>,
     members: Arc<[MemberRecord]>,
     view: LedgerView,
     /// `None` if the gateway is fenced.
     payment_key: Option<Arc<KeyHandle>>,
-}
-
-/// A verified ledger time, and when it arrived.
-#[derive(Clone, Copy)]
-pub(crate) struct LedgerClock {
-    pub time_ms: u64,
-    pub instant: Instant,
-}
-
-impl LedgerClock {
-    /// Uses only a difference of the monotonic clock, so the local date has no effect.
-    fn convert_instant(&self, instant: Instant) -> u64 {
-        let [later_ms, earlier_ms] =
-            [instant - self.instant, self.instant - instant].map(|duration| duration.as_millis() as u64);
-        (self.time_ms + later_ms).saturating_sub(earlier_ms)
-    }
 }
 
 fn read_payment_key(client: &Client, path: &Path) -> Result<Arc<KeyHandle>> {
@@ -114,9 +98,6 @@ fn find_hold<'a>(
             (time_ms + SUBMIT_POLL_INTERVAL_MS, None, &**cause)
         }
         Verdict::Wait(Delay::Behind { cause, sequence }) => (u64::MAX, *sequence, &**cause),
-        Verdict::Wait(Delay::TimeAhead(_)) => {
-            (time_ms + SUBMIT_POLL_INTERVAL_MS, None, Delay::TIME_AHEAD_CAUSE)
-        }
         Verdict::Wait(Delay::Suspended) => (u64::MAX, None, SUSPENSION_CAUSE),
         Verdict::Wait(Delay::WithdrawalRequested) => (u64::MAX, None, WITHDRAWAL_CAUSE),
         Verdict::Wait(Delay::NoKey { .. }) if is_behind_barrier => (u64::MAX, None, BARRIER_CAUSE),
@@ -124,7 +105,7 @@ fn find_hold<'a>(
     };
     let late_ms = Some(attempt.payment.get_last_ms() + 1).filter(|&late_ms| late_ms > time_ms);
     let until_ms = until_ms.min(time_ms + MAX_HOLD_STEP_MS).min(late_ms.unwrap_or(u64::MAX));
-    let restarts_expiry = matches!(verdict, Verdict::Wait(Delay::Behind { .. } | Delay::TimeAhead(_)));
+    let restarts_expiry = matches!(verdict, Verdict::Wait(Delay::Behind { .. }));
     let is_behind_barrier = matches!(verdict, Verdict::Wait(Delay::NoKey { .. }));
     Some((Hold { until_ms, blocker, restarts_expiry, is_behind_barrier }, cause))
 }
@@ -157,8 +138,8 @@ pub(crate) struct Submitter {
     has_completed_round: watch::Sender<bool>,
     /// That of the first read. No earlier process has signed a history check with a later one.
     first_ledger: OnceLock<LedgerCommitment>,
-    /// `None` before the first read, until which `is_fenced` is unknown.
-    pub clock: watch::Sender<Option<LedgerClock>>,
+    /// `is_fenced` is unknown until it has a read.
+    pub ledger_time: LedgerTime,
 }
 
 impl Submitter {
@@ -193,7 +174,7 @@ impl Submitter {
             is_fenced: AtomicBool::new(false),
             is_halted: AtomicBool::new(false),
             has_failed_member_read: AtomicBool::new(false),
-            clock: watch::Sender::new(None),
+            ledger_time: LedgerTime::default(),
         });
         tokio::spawn(Arc::clone(&submitter).run_rounds());
         tokio::spawn(Arc::clone(&submitter).run_withdrawals());
@@ -233,22 +214,17 @@ impl Submitter {
 
     /// Waits only just after the start, so that an outage delays no payment.
     pub async fn wait_for_first_read(&self) {
-        let _ = timeout_at(self.start + READ_TIMEOUT, self.clock.subscribe().wait_for(Option::is_some)).await;
+        let _ = timeout_at(self.start + READ_TIMEOUT, self.ledger_time.wait_for_read()).await;
     }
 
-    /// Uses the local clock before the first read, so it must decide no result.
+    /// Uses the local clock while no ledger time is known, so it must decide no result.
     pub fn estimate_time_ms(&self) -> u64 {
-        self.estimate_ledger_time_ms().unwrap_or_else(get_unix_ms)
-    }
-
-    /// Returns `None` before the first read.
-    pub fn estimate_ledger_time_ms(&self) -> Option<u64> {
-        Some(self.clock.borrow().as_ref()?.convert_instant(Instant::now()))
+        self.ledger_time.estimate_time_ms().unwrap_or_else(get_unix_ms)
     }
 
     /// Returns the expiry of a payment that is accepted now, unless no ledger time is known yet.
     pub fn estimate_expiry_ms(&self, payment: &Payment) -> Option<u64> {
-        Some(payment.compute_expiry_ms(self.estimate_ledger_time_ms()?, self.validity_ms))
+        Some(payment.compute_expiry_ms(self.ledger_time.estimate_time_ms()?, self.validity_ms))
     }
 
     /// Ends a payment whose result is in the journal.
@@ -312,7 +288,7 @@ impl Submitter {
     async fn read_ledger(&self) -> Result<LedgerRead> {
         let read = self.driver.read_ledger().await?;
         let (ledger, time_ms) = (read.ledger, read.ledger.time_ms);
-        let clock = LedgerClock { time_ms, instant: Instant::now() };
+        let arrival = Instant::now();
         self.first_ledger.get_or_init(|| ledger);
         self.is_halted.store(read.halt.is_some(), Ordering::Relaxed);
         let members = self.fetch_members(read.membership.get_epoch()).await?;
@@ -320,10 +296,10 @@ impl Submitter {
         let view =
             LedgerView { time_ms, payment_key: own.context("the bank is no member")?.member.payment_key.key };
         let payment_key = self.update_fence(view);
-        if self.clock.borrow().is_none() {
+        if !self.ledger_time.has_read() {
             self.driver.journal.record_first_read(view).await?;
         }
-        self.clock.send_replace(Some(clock));
+        let clock = self.ledger_time.record_read(time_ms, arrival);
         self.has_failed_member_read.store(false, Ordering::Relaxed);
         Ok(LedgerRead { ledger, clock, members, view, payment_key })
     }
@@ -424,8 +400,11 @@ impl Submitter {
         // The read is fresh only for the payments that were accepted before it.
         let start = Instant::now();
         let LedgerRead { ledger, clock, payment_key, .. } = self.read_ledger().await?;
-        self.store_expiries(clock).await?;
+        if let Ok(clock) = clock {
+            self.store_expiries(clock).await?;
+        }
         self.index_history(ledger).await?;
+        clock?;
         let payment_key = payment_key.filter(|_| !self.is_fenced()).context(FENCE_CAUSE)?;
         if matches!(*payment_key, KeyHandle::External(_)) {
             // The HSM logs its own failure, and the previous key stays in use.
@@ -433,7 +412,7 @@ impl Submitter {
         }
         let candidates = {
             let mut queue = self.lock_queue();
-            queue.update_barriers(ledger.time_ms, compute_confirmed_time_ms(ledger.time_ms));
+            queue.update_barriers(ledger.time_ms);
             queue.list_candidates(ledger.time_ms, start)
         };
         self.start_attempts(&candidates, ledger, &payment_key).await?;

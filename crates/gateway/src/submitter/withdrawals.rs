@@ -39,7 +39,7 @@ impl Submitter {
         batch_id: String,
         sequence: Option<u64>,
     ) -> Result<Withdrawal, Error> {
-        let ledger_time_ms = self.clock.borrow().map(|clock| clock.time_ms);
+        let ledger_time_ms = self.ledger_time.get_last_time_ms();
         let submitter = Arc::clone(self);
         let update_queue = move |withdrawal| {
             match &withdrawal {

@@ -178,7 +178,7 @@ fn standby_is_fenced_before_it_has_read_the_history() {
 #[apply(register_test!)]
 fn restored_gateway_gives_no_final_answer_without_the_history() {
     let mut cluster = Cluster::start_at_noon();
-    let gateway = cluster.start_gateway(0);
+    let gateway = cluster.start_gateway_ahead(DAY_S);
     for message in [build_dated("rent", 1, 900, 1), build_dated("corrected", 2, 900, 1)] {
         assert_eq!(gateway.post_xml("", &message).status, 202);
     }

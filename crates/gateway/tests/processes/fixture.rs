@@ -188,6 +188,21 @@ impl Cluster {
         self.try_start_gateway(index, CONFIG).unwrap()
     }
 
+    /// Starts a gateway that keeps paying while `advance_clock` moves the nodes up to `lead_s` ahead.
+    pub fn start_gateway_ahead(&mut self, lead_s: i64) -> Gateway {
+        self.shift_gateway_clock(lead_s);
+        let gateway = self.start_gateway(0);
+        self.shift_gateway_clock(-lead_s);
+        gateway
+    }
+
+    /// Moves ledger time `lead_s` ahead, and corrects the clocks again.
+    pub fn advance_ledger_time(&mut self, lead_s: i64) {
+        self.advance_clock(lead_s);
+        self.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });
+        self.advance_clock(-lead_s);
+    }
+
     /// Returns the error output of a gateway that does not start.
     pub fn try_start_gateway(&self, index: usize, config: &str) -> Result<Gateway, String> {
         self.try_start_gateway_at(&self.devnet.get_node(index).get_directory().join("gateway.toml"), config)
@@ -387,6 +402,15 @@ impl Caller {
             report.status != 202 || is_behind(&report)
         });
         assert!(is_behind(&report), "{report:?}");
+    }
+
+    #[track_caller]
+    pub fn assert_waits_for_ledger_time(&self, batch_id: &str) {
+        wait_until(|| {
+            let report = self.get_path(&format!("/v1/payments/{batch_id}"));
+            assert_eq!(report.status, 202, "{report:?}");
+            report.text.contains("ahead of this machine's clock")
+        });
     }
 
     /// Waits until the payment has settled, and returns its position.

@@ -28,7 +28,7 @@ pub fn list_held_ids(gateway: &Caller) -> Vec<String> {
 #[apply(register_test!)]
 fn copy_of_a_pending_or_held_file_pays_none_of_its_rows() {
     let mut cluster = Cluster::start_at_noon();
-    let gateway = cluster.start_gateway(0);
+    let gateway = cluster.start_gateway_ahead(120 * DAY_S);
     cluster.devnet.stop_all().unwrap();
     // The last copy has today's value date, and its first copy is held for longer than the index remembers.
     let files =

@@ -38,9 +38,7 @@ fn late_payments_that_a_reset_reopens_keep_their_order() {
 #[apply(register_test!)]
 fn withdrawal_under_a_wrong_ledger_time_stops_a_library_copy_after_the_reset() {
     let mut cluster = Cluster::start_at_noon();
-    cluster.advance_clock(10 * DAY_S);
-    cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });
-    cluster.advance_clock(-10 * DAY_S);
+    cluster.advance_ledger_time(10 * DAY_S);
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_json("wait_ms=0", &build_json("late", &[(0, 1)])).status, 202);
     assert_eq!(gateway.confirm_withdrawal("late"), 200);
@@ -58,7 +56,7 @@ fn withdrawal_under_a_wrong_ledger_time_stops_a_library_copy_after_the_reset() {
 #[apply(register_test!)]
 fn recorded_refusal_is_repeated_in_a_halt() {
     let mut cluster = Cluster::start_at_noon();
-    let (gateway, late) = (cluster.start_gateway(0), build_late_json("late"));
+    let (gateway, late) = (cluster.start_gateway_ahead(DAY_S), build_late_json("late"));
     assert_eq!(gateway.post_json("", &late).to_error(), (422, "expired".into()));
     cluster.advance_clock(DAY_S);
     cluster.start_halt();
@@ -85,51 +83,24 @@ fn correction_of_a_pending_late_file_is_paid_once_that_is_refused() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1);
 }
 
-/// Returns a ledger whose time is one day ahead, and a gateway with the payments `held` and `later` pending.
-fn hold_by_wrong_ledger_time(config: &str) -> (Cluster, Gateway) {
+/// Only `first` is late by the wrong time.
+#[apply(register_test!)]
+fn payments_that_a_wrong_ledger_time_delays_are_bounded_withdrawable_and_ordered() {
     let mut cluster = Cluster::start_at_noon();
-    cluster.advance_clock(DAY_S);
-    cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });
-    cluster.advance_clock(-DAY_S);
-    let (gateway, mut held) = (cluster.try_start_gateway(0, config).unwrap(), build_json("held", &[(0, 1)]));
-    // Neither a future payment nor one that is late by every clock delays `first`.
-    assert_eq!(gateway.post_xml("wait_ms=0", &build_dated("future", 1, 1, 3)).status, 202);
-    gateway.post_json("wait_ms=0", &build_late_json("late"));
-    gateway.post_json("wait_ms=0", &build_json("first", &[(0, 1)]));
-    gateway.wait_for_position("first");
-    assert_eq!(gateway.get_path("/v1/payments/late?wait_ms=90000").status, 422);
-    wait_until(|| gateway.get_path("/v1/backlog").to_json()["pending_payments"] == 1);
-    held["date"] = json!(get_later_date(-5));
-    for payment in [held, build_json("later", &[(0, 1)])] {
-        assert_eq!(gateway.post_json("wait_ms=0", &payment).status, 202);
-    }
-    gateway.assert_behind_barrier("later");
-    (cluster, gateway)
-}
-
-#[apply(register_test!)]
-fn later_payments_wait_for_one_that_a_wrong_ledger_time_holds() {
-    let (cluster, gateway) = hold_by_wrong_ledger_time(CONFIG);
+    cluster.advance_ledger_time(DAY_S);
+    let config = format!("{CONFIG}max_pending_payments = 4");
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    let mut payments = ["first", "second", "withdrawn", "last", "excess"].map(|id| build_json(id, &[(0, 1)]));
+    payments[0]["date"] = json!(get_later_date(-5));
+    let statuses = payments.map(|payment| gateway.post_json("wait_ms=0", &payment).status);
+    assert_eq!(statuses, [202, 202, 202, 202, 429]);
+    gateway.assert_waits_for_ledger_time("last");
     drop(gateway);
-    let gateway = cluster.start_gateway(0);
-    gateway.assert_behind_barrier("later");
-    gateway.post_json("wait_ms=0&priority=urgent", &build_json("urgent", &[(0, 1)]));
-    gateway.wait_for_position("urgent");
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!(gateway.confirm_withdrawal("withdrawn"), 200);
+    gateway.assert_waits_for_ledger_time("last");
     cluster.reset_time(&gateway);
-    let positions = ["held", "later"].map(|batch_id| gateway.wait_for_position(batch_id));
-    assert!(positions.is_sorted(), "{positions:?}");
-}
-
-#[apply(register_test!)]
-fn withdrawal_of_a_payment_that_a_wrong_ledger_time_holds_releases_later_ones() {
-    let (_cluster, gateway) = hold_by_wrong_ledger_time(&format!("{CONFIG}max_pending_payments = 3"));
-    for batch_id in ["withdrawn", "last"] {
-        assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(0, 1)])).status, 202);
-        gateway.assert_behind_barrier(batch_id);
-    }
-    assert_eq!(gateway.post_json("wait_ms=0", &build_json("excess", &[(0, 1)])).status, 429);
-    assert_eq!(["withdrawn", "held"].map(|batch_id| gateway.confirm_withdrawal(batch_id)), [200; 2]);
-    let positions = ["later", "last"].map(|batch_id| gateway.wait_for_position(batch_id));
+    let positions = ["first", "second", "last"].map(|batch_id| gateway.wait_for_position(batch_id));
     assert!(positions.is_sorted(), "{positions:?}");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 3);
 }

@@ -173,8 +173,9 @@ fn later_payments_keep_their_order_behind_one_that_the_conversion_suspends() {
     gateway.post_until_available(&alias.replace("B006ZZT0", "B005ZZT0"));
     let positions = ["alias", "later"].map(|batch_id| gateway.wait_for_position(batch_id));
     assert!(positions.is_sorted(), "{positions:?}");
+    drop(gateway);
     cluster.advance_clock(DAY_S);
-    assert_eq!(wait_for_codes(&gateway, "next-day"), "ACSC");
+    assert_eq!(wait_for_codes(&cluster.start_gateway(0), "next-day"), "ACSC");
 }
 
 #[apply(register_test!)]

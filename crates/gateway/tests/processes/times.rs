@@ -77,7 +77,7 @@ fn payment_settles_only_inside_its_times() {
 }
 
 #[apply(register_test!)]
-fn ledger_time_releases_a_held_payment_whatever_the_local_clock() {
+fn ledger_time_releases_a_held_payment_although_the_local_clock_is_ahead() {
     let mut cluster = Cluster::start_at_noon();
     cluster.shift_gateway_clock(365 * DAY_S);
     let gateway = cluster.start_gateway(0);
@@ -96,18 +96,26 @@ fn local_clock_decides_no_result_and_no_deletion() {
     let report = cluster.start_gateway(0).post_json("", &first).to_json();
     for (number, shift_s) in [(2, 365 * DAY_S), (3, -365 * DAY_S)] {
         cluster.shift_gateway_clock(shift_s);
-        let gateway = cluster.start_gateway(0);
-        let payment = build_json(&format!("new-{number}"), &[(number, 1)]);
-        assert_eq!(gateway.post_json("", &payment).to_json()["status"], "settled");
+        let mut gateway = cluster.start_gateway(0);
+        // The second date is today by the wrong clock only.
+        let batch_ids = ["new", "wrong-date"].map(|name| format!("{name}-{number}"));
+        let mut payments = batch_ids.each_ref().map(|batch_id| build_json(batch_id, &[(0, 1)]));
+        payments[1]["date"] = json!(get_later_date((shift_s / DAY_S) as i16));
+        for payment in &payments {
+            gateway.post_json("wait_ms=0", payment);
+        }
         assert_eq!(gateway.get_path("/v1/payments/first").to_json(), report);
         assert_eq!(gateway.post_json("", &first).to_json(), report);
         let lookup = gateway.get_path(&format!("/v1/transfers/{}", build_uetr(1))).to_json();
         assert_eq!(lookup["transfers"][0]["outcome"], "settled");
-        // The date is today by the wrong clock only.
-        let mut payment = build_json("wrong-date", &[(9, 1)]);
-        payment["date"] = json!(get_later_date((shift_s / DAY_S) as i16));
-        assert_eq!(gateway.post_json("", &payment).to_error(), (422, "expired".into()));
         cluster.shift_gateway_clock(-shift_s);
+        // A clock that is behind looks like a ledger time that is ahead, so it postpones both results.
+        if shift_s < 0 {
+            batch_ids.iter().for_each(|batch_id| gateway.assert_waits_for_ledger_time(batch_id));
+            drop(gateway);
+            gateway = cluster.start_gateway(0);
+        }
+        assert_eq!(batch_ids.map(|batch_id| wait_for_codes(&gateway, &batch_id)), ["ACSC", "TM01"]);
     }
 }
 
@@ -221,7 +229,7 @@ fn restart_keeps_the_expiry_of_a_payment_from_before_the_first_read() {
 #[apply(register_test!)]
 fn late_file_behind_a_held_payment_frees_its_other_rows() {
     let mut cluster = Cluster::start_at_noon();
-    let gateway = cluster.start_gateway(0);
+    let gateway = cluster.start_gateway_ahead(DAY_S);
     let file = add_elements(&build_pacs("pacs.009", "file", &[(1, 1), (2, 900)]), &format_value_date(0));
     for message in [build_dated("held", 1, 1, 30), file] {
         assert_eq!(gateway.post_xml("", &message).status, 202);
@@ -292,21 +300,17 @@ fn payment_from_while_ledger_time_was_ahead_is_found_after_the_reset() {
 #[apply(register_test!)]
 fn ledger_time_that_is_ahead_causes_no_final_date_refusal() {
     let mut cluster = Cluster::start_at_noon();
-    cluster.advance_clock(10 * DAY_S);
-    cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });
-    cluster.advance_clock(-10 * DAY_S);
+    cluster.advance_ledger_time(10 * DAY_S);
     let gateway = cluster.start_gateway(0);
-    for batch_id in ["copied", "held"] {
-        let answer = gateway.post_json("wait_ms=1000", &build_json(batch_id, &[(0, 1)]));
-        assert_eq!(answer.status, 202, "{answer:?}");
-    }
-    // These dates are outside the window by either clock.
-    for day_count in [-6, 12] {
-        let mut payment = build_json("outside", &[(0, 1)]);
+    // The last two dates are outside the window by either clock.
+    for (batch_id, day_count) in [("copied", 0), ("held", 0), ("old", -6), ("distant", 12)] {
+        let mut payment = build_json(batch_id, &[(0, 1)]);
         payment["date"] = json!(get_later_date(day_count));
-        assert_eq!(gateway.post_json("", &payment).to_error(), (422, "expired".into()));
+        gateway.post_json("wait_ms=0", &payment);
+        gateway.assert_waits_for_ledger_time(batch_id);
     }
     cluster.reset_time(&gateway);
+    assert_eq!(["old", "distant"].map(|batch_id| wait_for_codes(&gateway, batch_id)), ["TM01"; 2]);
     cluster.submit_batch(cluster.build_batch("copied", &[(0, 1)]));
     for batch_id in ["copied", "held"] {
         wait_until(|| gateway.get_path(&format!("/v1/payments/{batch_id}")).to_json()["status"] == "settled");
@@ -335,13 +339,39 @@ fn a_batch_refused_under_wrong_clocks_does_not_settle_after_the_reset() {
 #[apply(register_test!)]
 fn a_reset_by_one_day_releases_the_payment_that_it_reopens() {
     let mut cluster = Cluster::start_at_noon();
-    cluster.advance_clock(DAY_S);
-    cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });
-    cluster.advance_clock(-DAY_S);
+    cluster.advance_ledger_time(DAY_S);
     let (gateway, mut payment) = (cluster.start_gateway(0), build_json("held", &[(0, 1)]));
     payment["date"] = json!(get_later_date(-5));
     assert_eq!(gateway.post_json("wait_ms=0", &payment).status, 202);
-    wait_until(|| gateway.get_path("/v1/backlog").to_json()["held_payments"] == 1);
+    gateway.assert_waits_for_ledger_time("held");
     cluster.reset_time(&gateway);
     wait_until(|| gateway.get_path("/v1/payments/held").to_json()["status"] == "settled");
+}
+
+#[apply(register_test!)]
+fn ledger_time_that_is_ahead_neither_pays_nor_rejects_a_held_payment() {
+    // By the wrong time, the payment is due, and then late.
+    for lead_days in [1, 20] {
+        let mut cluster = Cluster::start_at_noon();
+        let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}retention_days = 8")).unwrap();
+        assert_eq!(gateway.post_xml("", &build_limited(1, "")).status, 200);
+        assert_eq!(gateway.post_xml("", &build_limited(2, &format_value_date(1))).status, 202);
+        cluster.advance_ledger_time(lead_days * DAY_S);
+        // The check of this payment would follow that of the held one.
+        gateway.post_xml("wait_ms=0", &build_limited(3, ""));
+        gateway.assert_waits_for_ledger_time("m3");
+        assert_eq!(gateway.get_path("/healthz").status, 503);
+        assert!(gateway.get_metric("ledger_time_lead_seconds") > (lead_days * DAY_S - HOUR_S) as f64);
+        drop(gateway);
+        let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}retention_days = 8")).unwrap();
+        gateway.assert_waits_for_ledger_time("m2");
+
+        cluster.reset_time(&gateway);
+        assert_eq!([3, 1].map(|number| wait_for_code(&gateway, number)), ["ACSC"; 2]);
+        wait_until_held(&gateway, 2);
+        assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 200);
+        drop(gateway);
+        cluster.advance_clock(DAY_S);
+        assert_eq!(wait_for_code(&cluster.start_gateway(0), 2), "ACSC");
+    }
 }

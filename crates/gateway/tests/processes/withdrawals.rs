@@ -93,7 +93,7 @@ fn withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards() {
 #[apply(register_test!)]
 fn withdrawn_batch_that_another_client_pays_is_reported_as_settled() {
     let mut cluster = Cluster::start_at_noon();
-    let gateway = cluster.start_gateway(0);
+    let gateway = cluster.start_gateway_ahead(DAY_S);
     let text = format!("creditor,currency,amount,value_date\nB002ZZT0,EUR,1.00,{}\n", get_later_date(1));
     let post = || gateway.post_payment(&format!("batch_id=rent&date={}", get_date()), "text/csv", &text);
     assert_eq!([post().status, gateway.withdraw_payment("rent").status], [202, 200]);

@@ -1,0 +1,129 @@
+//! The ledger time on which the gateway and `meridel submit` may act.
+//!
+//! Ledger time decides every result, but a quorum of wrong clocks can move it ahead. The local clock is the
+//! only independent witness of that, so it can postpone a result, and never decides one.
+
+use std::time::Duration;
+
+use meridel_client::get_unix_ms;
+use tokio::{sync::watch, time::Instant};
+
+/// A lying leader reaches at most 125 s: voters accept a time that is 65 s ahead of their clocks, and two
+/// correct clocks differ by up to 60 s.
+const MAX_LEAD_MS: i64 = 130_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[error(
+    "ledger time is over {} s ahead of this machine's clock, so no payment is signed or rejected until one \
+    of them is corrected; run `meridel doctor`",
+    MAX_LEAD_MS / 1000
+)]
+pub(crate) struct TimeAheadError;
+
+fn compute_lead_ms(ledger_time_ms: u64) -> i64 {
+    ledger_time_ms.checked_signed_diff(get_unix_ms()).unwrap_or(i64::MAX)
+}
+
+/// `ledger_time_ms` is from a fresh read.
+pub(crate) fn check_ledger_time(ledger_time_ms: u64) -> Result<(), TimeAheadError> {
+    if compute_lead_ms(ledger_time_ms) > MAX_LEAD_MS { Err(TimeAheadError) } else { Ok(()) }
+}
+
+/// A verified ledger time that was not ahead of the local clock, and when it arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct LedgerClock {
+    pub time_ms: u64,
+    instant: Instant,
+}
+
+impl LedgerClock {
+    /// Uses only a difference of the monotonic clock, so the local date has no effect.
+    pub fn convert_instant(&self, instant: Instant) -> u64 {
+        let [later_ms, earlier_ms] =
+            [instant - self.instant, self.instant - instant].map(|duration| duration.as_millis() as u64);
+        (self.time_ms + later_ms).saturating_sub(earlier_ms)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct LastRead {
+    arrival: Instant,
+    lead_ms: i64,
+    /// From the last read that passed [`check_ledger_time`].
+    clock: Option<LedgerClock>,
+}
+
+/// The ledger time of a gateway's reads. A time that is ahead reaches only the metrics, so it sets no expiry,
+/// starts no token's day and deletes nothing.
+#[derive(Default)]
+pub(crate) struct LedgerTime(watch::Sender<Option<LastRead>>);
+
+impl LedgerTime {
+    pub fn record_read(&self, time_ms: u64, arrival: Instant) -> Result<LedgerClock, TimeAheadError> {
+        let lead_ms = compute_lead_ms(time_ms);
+        let result = check_ledger_time(time_ms).map(|()| LedgerClock { time_ms, instant: arrival });
+        self.0.send_modify(|last| {
+            let clock = result.ok().or(last.and_then(|last| last.clock));
+            *last = Some(LastRead { arrival, lead_ms, clock });
+        });
+        result
+    }
+
+    pub fn has_read(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+
+    pub async fn wait_for_read(&self) {
+        let _ = self.0.subscribe().wait_for(Option::is_some).await;
+    }
+
+    /// Returns the last ledger time that was not ahead.
+    pub fn get_last_time_ms(&self) -> Option<u64> {
+        Some(self.0.borrow().as_ref()?.clock?.time_ms)
+    }
+
+    /// Waits until [`Self::get_last_time_ms`] has a value.
+    pub async fn wait_for_time_ms(&self) -> u64 {
+        let _ = self.0.subscribe().wait_for(|last| last.is_some_and(|last| last.clock.is_some())).await;
+        self.get_last_time_ms().expect("a clock is never removed")
+    }
+
+    /// Extrapolates [`Self::get_last_time_ms`].
+    pub fn estimate_time_ms(&self) -> Option<u64> {
+        Some(self.0.borrow().as_ref()?.clock?.convert_instant(Instant::now()))
+    }
+
+    pub fn get_read_age(&self) -> Option<Duration> {
+        self.0.borrow().map(|last| last.arrival.elapsed())
+    }
+
+    /// Returns the time of the last read minus the local time at its arrival.
+    pub fn get_lead_ms(&self) -> Option<i64> {
+        self.0.borrow().map(|last| last.lead_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridel_types::DAY_MS;
+
+    use super::*;
+
+    #[test]
+    fn time_that_is_ahead_replaces_no_estimate() {
+        let (ledger_time, now_ms) = (LedgerTime::default(), get_unix_ms());
+        let mut expected_ms = None;
+        for (time_ms, is_accepted) in [
+            (now_ms + DAY_MS, false),
+            (now_ms - DAY_MS, true),
+            (now_ms + 125_000, true),
+            (now_ms + 600_000, false),
+            (u64::MAX, false),
+        ] {
+            assert_eq!(ledger_time.record_read(time_ms, Instant::now()).is_ok(), is_accepted, "{time_ms}");
+            expected_ms = is_accepted.then_some(time_ms).or(expected_ms);
+            assert_eq!(ledger_time.get_last_time_ms(), expected_ms);
+            assert_eq!(ledger_time.get_lead_ms() > Some(MAX_LEAD_MS), !is_accepted);
+        }
+    }
+}
