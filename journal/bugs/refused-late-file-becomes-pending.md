@@ -8,4 +8,4 @@
 
 **Cost.** One lookup for each late file.
 
-**Tests.** `late_file_keeps_its_refusal_or_is_withdrawn_without_the_hsm` and `recorded_refusal_is_repeated_in_a_halt` fail without the fix.
+**Tests.** `late_file_is_refused_without_the_hsm` and `recorded_refusal_is_repeated_in_a_halt` fail without the fix.

@@ -10,4 +10,4 @@ A withdrawal [within the date window](library-copy-after-withdrawal.md) needs an
 
 **Cost.** A second entry and commit for that withdrawal.
 
-**Tests.** `withdrawal_under_a_wrong_ledger_time_stops_a_library_copy_after_the_reset` failed before the fix. `late_file_keeps_its_refusal_or_is_withdrawn_without_the_hsm` withdraws one without the HSM.
+**Tests.** `withdrawal_under_a_wrong_ledger_time_stops_a_library_copy_after_the_reset` failed before the fix. `late_file_is_refused_without_the_hsm` withdraws one without the HSM.

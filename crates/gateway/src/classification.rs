@@ -3,10 +3,10 @@
 use std::{collections::HashMap, fmt};
 
 use meridel_iso20022::Reason;
-use meridel_types::DAY_MS;
+use meridel_types::{DAY_MS, normalize_batch_id};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{BatchContent, Digest, Identity, SimilarPolicy, TransferKey, normalize_batch_id};
+use crate::identity::{BatchContent, Digest, Identity, SimilarPolicy, TransferKey};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Status {

@@ -8,17 +8,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use meridel_client::{Client, ClientError, NodeFailure, VerifiedRead};
 use meridel_iso20022::{Directory, OriginalMessage, Reason, Rejection, StatusReport};
-use meridel_types::{
-    Batch, Date, EntryBody, Error, ErrorCode, Halt, Hash, HistoryCheck, Receipt, SignedBatch, Withdrawal,
-    format_withdrawal_id,
-};
+use meridel_types::{Batch, Date, EntryBody, Error, ErrorCode, Halt, LedgerCommitment, Receipt, SignedBatch};
 
 use crate::{
+    cancellation::RecordSender,
     identity::{BatchContent, Identity},
-    journal::{Attempt, Delay, Journal, Verdict},
+    journal::{Attempt, Delay, Journal, LedgerView, Verdict},
     ledger_time::check_ledger_time,
     message::{Message, Payment},
     result::{PaymentResult, Refusal, is_conflict},
@@ -29,8 +27,6 @@ const SHORT_READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// A check is repeated if the day ends before the batch is ordered. The delay outlasts the skew of clocks.
 const STALE_CHECK_DELAY: Duration = Duration::from_secs(1);
 const MAX_STALE_CHECK_COUNT: u32 = 3;
-/// 2026-01-01, which precedes the first release. No correction of the clocks reopens an earlier date window.
-const MIN_CORRECT_TIME_MS: u64 = 1_767_225_600_000;
 
 /// A verified read has shown a halt while the payment had no receipt.
 #[derive(Debug, thiserror::Error)]
@@ -39,7 +35,7 @@ pub struct HaltError(pub Halt);
 
 #[derive(Clone)]
 pub struct Driver {
-    client: Client,
+    pub(crate) client: Client,
     pub(crate) genesis_directory: Arc<Directory>,
     pub(crate) journal: Journal,
 }
@@ -78,15 +74,19 @@ impl Driver {
 
     /// Like [`Self::identify_payment`], for a journal that no gateway keeps up to date.
     pub async fn scan_and_identify_payment(&self, message: Message) -> Result<(Payment, Option<Refusal>)> {
-        let mut ledger_time_ms = None;
-        if message.payment.original.has_generated_id || !message.earlier_forms.is_empty() {
-            let payment = self.journal.assign_batch_id(message.payment.clone()).await?;
-            if self.find_settled_copy(&payment).await?.is_some() {
-                return Ok((payment, None));
-            }
-            ledger_time_ms = Some(self.scan_history().await?.0.ledger.time_ms);
+        let payment = self.journal.assign_batch_id(message.payment.clone()).await?;
+        let needs_history = message.payment.original.has_generated_id || !message.earlier_forms.is_empty();
+        if !needs_history || self.find_settled_copy(&payment).await?.is_some() {
+            return Ok((payment, None));
         }
-        Ok(self.identify_payment(&message, ledger_time_ms).await?)
+        let time_ms = self.scan_history().await?.0.ledger.time_ms;
+        match self.identify_payment(&message, Some(time_ms)).await? {
+            (payment, None) => Ok((payment, None)),
+            (payment, Some(_)) => {
+                self.record_refusal(&Arc::new(payment), false, time_ms, &self.client).await?;
+                Ok(self.identify_payment(&message, Some(time_ms)).await?)
+            }
+        }
     }
 
     /// Returns the position of a copy in the index of which every transfer settled. No later entry can
@@ -120,6 +120,8 @@ impl Driver {
     /// Indexes the bank's entries up to a fresh read. Returns that read, and when it arrived.
     async fn scan_history(&self) -> Result<(VerifiedRead, Instant)> {
         let (read, arrival) = (self.read_ledger().await?, Instant::now());
+        let view = LedgerView { date: Date::from_unix_ms(read.ledger.time_ms), payment_key: None };
+        self.journal.record_view(view).await?;
         self.journal.index_history(read.ledger).await.map(|()| (read, arrival))
     }
 
@@ -134,9 +136,9 @@ impl Driver {
         mut verdict: Verdict,
         sign_batch: impl FnOnce(Batch) -> S,
         send_batch: impl FnOnce(SignedBatch) -> F,
+        record_sender: &impl RecordSender,
     ) -> Result<Option<PaymentResult>> {
         let (Attempt { payment, sequence, ledger, .. }, mut signed) = (attempt, None);
-        let mut unused_signer = None;
         if let Verdict::Sign { expires_at_ms } | Verdict::Wait(Delay::NoKey { expires_at_ms }) = verdict {
             self.client.refresh_rule_set().await;
             let utc_offset_minutes = self.client.find_utc_offset_minutes(ledger.time_ms);
@@ -149,16 +151,9 @@ impl Driver {
                     .check_payment(Attempt { has_key: true, expires_at_ms, ..attempt.clone() })
                     .await?;
             }
-        } else {
-            unused_signer = Some(sign_batch);
         }
-        if matches!(verdict, Verdict::Refuse(_)) {
-            let entries = self.journal.search_date_window(payment, *ledger).await?;
-            if !entries.is_empty() {
-                let found =
-                    self.journal.find_earlier_use(payment.compute_identity(), Some(ledger.time_ms), entries);
-                verdict = found.await?.unwrap_or(verdict);
-            }
+        if let Verdict::Refuse(refusal) = verdict {
+            verdict = self.confirm_refusal(payment, refusal, *ledger, record_sender).await?;
         }
         let result = match verdict {
             Verdict::Sign { expires_at_ms } => {
@@ -182,35 +177,7 @@ impl Driver {
             Verdict::Retry { position } => {
                 PaymentResult::Ordered(self.client.get_committed_receipt(position).await?)
             }
-            Verdict::Refuse(refusal) => {
-                if matches!(refusal.reason, Reason::Expired | Reason::PastSettlementDate)
-                    && let Some(record) =
-                        self.build_refusal_record(payment, ledger.size, ledger.time_ms).await?
-                {
-                    let Some(sign_batch) = unused_signer else { return Ok(None) };
-                    let publish = async { send_batch(sign_batch(record).await?).await };
-                    publish.await.context(
-                        "the date window has ended, and the ledger has not recorded the refusal yet",
-                    )?;
-                }
-                PaymentResult::Refused(refusal)
-            }
-            Verdict::Revoke => {
-                let Some(sign_batch) = unused_signer else { return Ok(None) };
-                let record = self.build_withdrawal(Vec::new(), ledger.size + 1, ledger.time_ms);
-                let publish = async { send_batch(sign_batch(record).await?).await };
-                let receipt = publish.await.context(
-                        "it is a possible duplicate, and the ledger has not yet revoked a copy that an earlier journal may have signed",
-                    )?;
-                // That copy may have been ordered first, which the next check finds.
-                self.journal.index_history(receipt.certificate.header.ledger).await?;
-                ensure!(
-                    self.journal.has_revoked_signatures(ledger.size).await?,
-                    "the revocation had no effect"
-                );
-                self.journal.forget_lost_signatures().await?;
-                return Ok(None);
-            }
+            Verdict::Refuse(refusal) => PaymentResult::Refused(refusal),
             Verdict::Wait(Delay::Early(rejection)) => {
                 let message =
                     format!("{rejection}; submit it then, or send it to the gateway, which holds it");
@@ -231,32 +198,23 @@ impl Driver {
         Ok(Some(result))
     }
 
-    /// Returns the batch that records `message`, and revokes the history checks below `min_ledger_size`.
-    pub(crate) fn build_withdrawal(&self, message: Vec<u8>, min_ledger_size: u64, time_ms: u64) -> Batch {
-        let (withdrawal, date) =
-            (Withdrawal { min_ledger_size, message, delegation: None }, Date::from_unix_ms(time_ms));
-        // The id covers every field but the delegation, so a repetition gets the first entry's receipt.
-        let batch_id =
-            format_withdrawal_id(Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date)));
-        let batch = self.client.build_batch(&batch_id, date, false, Vec::new());
-        Batch { withdrawal: Some(withdrawal), expires_at_ms: batch.get_window_ms().end, ..batch }
-    }
-
-    /// Returns the batch that must be ordered before a refusal or withdrawal of `payment` is final, unless the
-    /// index has it. A reset of ledger time can reopen a date window for a copy that a library has signed.
-    pub(crate) async fn build_refusal_record(
+    /// Returns the final verdict on a payment that a check has refused: a refusal, or the retry of a copy that
+    /// is older than the index or was ordered before the ledger recorded the refusal.
+    async fn confirm_refusal(
         &self,
-        payment: &Payment,
-        ledger_size: u64,
-        time_ms: u64,
-    ) -> Result<Option<Batch>> {
-        if !(MIN_CORRECT_TIME_MS..=time_ms).contains(&payment.batch.get_window_ms().end)
-            || self.journal.has_batch_id(payment.batch.compute_late_refusal_id()).await?
-        {
-            return Ok(None);
+        payment: &Arc<Payment>,
+        mut refusal: Refusal,
+        ledger: LedgerCommitment,
+        sender: &impl RecordSender,
+    ) -> Result<Verdict> {
+        match self.journal.search_pruned_use(payment, ledger).await? {
+            Some(Verdict::Refuse(known)) => refusal = known,
+            Some(retry) => return Ok(retry),
+            None => {}
         }
-        let check = HistoryCheck { ledger_size, date: Date::from_unix_ms(time_ms) };
-        Ok(Some(payment.batch.build_late_refusal(check)))
+        self.record_refusal(payment, refusal.is_past_date_window, ledger.time_ms, sender).await?;
+        let copy = self.journal.find_ordered_copy(payment.compute_identity()).await?;
+        Ok(copy.map_or(Verdict::Refuse(refusal), |(position, _)| Verdict::Retry { position }))
     }
 
     /// Repeats attempts until the payment has a result. It expires `validity_ms` after `start`.
@@ -297,7 +255,7 @@ impl Driver {
                 Some(halt) => Err(HaltError(halt).into()),
                 None => Ok(self.client.sign_batch(batch)?),
             };
-            match self.complete_attempt(&attempt, verdict, sign_batch, &send_batch).await {
+            match self.complete_attempt(&attempt, verdict, sign_batch, &send_batch, &self.client).await {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => {}
                 Err(error) if is_stale_check(&error) && stale_check_count < MAX_STALE_CHECK_COUNT => {
@@ -327,9 +285,18 @@ impl Driver {
 
     /// Returns the answer to a message that the parser refused. Its id or its payments may be known, from
     /// a valid form or from a version that accepted it.
-    pub async fn answer_rejection(&self, mut rejection: Rejection) -> Result<(PaymentResult, StatusReport)> {
+    pub async fn answer_rejection(
+        &self,
+        mut rejection: Rejection,
+        sender: &impl RecordSender,
+    ) -> Result<(PaymentResult, StatusReport)> {
         let (original, file) = (StatusReport::from_rejection(&rejection).original, rejection.file.take());
-        let payment = file.and_then(|file| Payment::from_file(&self.client, &file).ok());
+        let payment = file.and_then(|file| Payment::from_file(&self.client, &file).ok()).map(Arc::new);
+        // Another version or other options may have accepted these bytes, but none has accepted wrong totals.
+        let payable = payment.as_ref().filter(|payment| {
+            !payment.window.is_unreadable
+                && !matches!(rejection.reason, Reason::WrongCount | Reason::WrongSum)
+        });
         let mut refusal = None;
         if rejection.original.is_some() {
             let message = match &payment {
@@ -337,9 +304,11 @@ impl Driver {
                 None => Identity::from_original(&original),
             };
             let (ledger_time_ms, entries) = match &payment {
-                // Another version or other options may have accepted these bytes, so the history must be read.
                 Some(payment) => {
                     let ledger = self.scan_history().await?.0.ledger;
+                    if payable.is_some() {
+                        self.record_refusal(payment, false, ledger.time_ms, sender).await?;
+                    }
                     (Some(ledger.time_ms), self.journal.search_date_window(payment, ledger).await?)
                 }
                 None => match tokio::time::timeout(SHORT_READ_TIMEOUT, self.read_ledger()).await {
@@ -351,11 +320,8 @@ impl Driver {
                 },
             };
             let verdict = self.journal.find_earlier_use(message, ledger_time_ms, entries).await?;
-            // No version has accepted wrong totals.
-            if let Some(payment) = payment.as_ref().filter(|payment| {
-                !payment.window.is_unreadable
-                    && !matches!(rejection.reason, Reason::WrongCount | Reason::WrongSum)
-            }) && let Some(receipt) = self.find_paid_copy(payment).await?
+            if let Some(payment) = payable
+                && let Some(receipt) = self.find_paid_copy(payment).await?
             {
                 let result = PaymentResult::Ordered(receipt);
                 return Ok((result.clone(), self.build_report(payment, &result).await?));

@@ -6,7 +6,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_iso20022::{OriginalMessage, OriginalTransaction};
-use meridel_types::{BankId, Batch, Currency, Date, Hash, Transfer, Uetr, find_whole_number};
+use meridel_types::{
+    BankId, Batch, Currency, Date, Hash, Transfer, Uetr, compute_transfers_hash, find_whole_number,
+};
 use serde::{Deserialize, Serialize};
 
 pub(crate) type Digest = [u8; 16];
@@ -21,11 +23,6 @@ pub enum SimilarPolicy {
     #[default]
     RefuseOnSameDate,
     Allow,
-}
-
-/// Returns the form in which batch ids are compared: `0009408`, `9408` and `9408.0` are one id.
-pub(crate) fn normalize_batch_id(batch_id: &str) -> &str {
-    find_whole_number(batch_id).unwrap_or(batch_id)
 }
 
 fn compute_digest(domain: &str, value: impl BorshSerialize) -> Digest {
@@ -137,15 +134,6 @@ pub(crate) struct BatchContent {
     /// Covers the value date and the times as they are written, since the two above depend on the time zone.
     #[borsh(skip)]
     pub stated_times: Option<Hash>,
-}
-
-fn compute_transfers_hash(batch: &Batch, includes_derived: bool) -> Hash {
-    let select_fields = |transfer| {
-        let &Transfer { creditor, currency, amount, ref reference, uetr } = transfer;
-        (creditor, currency, amount, reference, uetr.filter(|uetr| includes_derived || !uetr.is_derived()))
-    };
-    let transfers: Vec<_> = batch.transfers.iter().map(select_fields).collect();
-    Hash::digest_value("meridel/fingerprint/1", &(batch.atomic, transfers))
 }
 
 pub(crate) fn compute_times_hash(
@@ -270,7 +258,7 @@ impl Identity {
 
 #[cfg(test)]
 mod tests {
-    use meridel_types::testing::TestConsortium;
+    use meridel_types::{normalize_batch_id, testing::TestConsortium};
 
     use super::*;
 

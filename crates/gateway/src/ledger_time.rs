@@ -69,10 +69,6 @@ impl LedgerTime {
         result
     }
 
-    pub fn has_read(&self) -> bool {
-        self.0.borrow().is_some()
-    }
-
     pub async fn wait_for_read(&self) {
         let _ = self.0.subscribe().wait_for(Option::is_some).await;
     }

@@ -5,6 +5,7 @@
 //! ledger settles equal content at most once, so a crash at any point neither loses nor repeats it.
 
 mod blocking_pool;
+pub mod cancellation;
 mod classification;
 mod config;
 mod credentials;

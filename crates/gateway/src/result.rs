@@ -19,6 +19,9 @@ pub struct Refusal {
     pub reason: Reason,
     pub message: String,
     duplicates: Vec<Duplicate>,
+    /// Whether ledger time had ended the date window, which a reset can reopen for a library's copy.
+    #[serde(default)]
+    pub(crate) is_past_date_window: bool,
     /// For DU01: the id as the ledger has it, and the time until which it does.
     #[serde(skip)]
     pub(crate) reserved_id: Option<(String, u64)>,
@@ -33,7 +36,7 @@ fn select_reason(reasons: impl Iterator<Item = Reason>) -> Reason {
 
 impl Refusal {
     pub fn from_rejection(Rejection { reason, message, .. }: Rejection) -> Self {
-        Self { reason, message, duplicates: Vec::new(), reserved_id: None }
+        Self { reason, message, duplicates: Vec::new(), is_past_date_window: false, reserved_id: None }
     }
 
     pub(crate) fn from_withdrawal() -> Self {
@@ -48,7 +51,7 @@ impl Refusal {
         if reason == Reason::PossibleDuplicate {
             message += "; if they are new payments, send it again with --allow-similar or allow_similar=true";
         }
-        Self { reason, message, duplicates, reserved_id: None }
+        Self { duplicates, ..Self::from_rejection(reason.with(message)) }
     }
 
     pub(crate) fn from_conflict(KnownBatch { batch_id, content, status }: &KnownBatch) -> Self {
@@ -56,10 +59,6 @@ impl Refusal {
         let reserved_id =
             matches!(status, Status::Ordered { .. }).then(|| (batch_id.clone(), content.window_end_ms));
         Self { reserved_id, ..Self::from_rejection(Reason::DuplicateMessage.with(message)) }
-    }
-
-    pub(crate) fn has_possible_duplicate(&self) -> bool {
-        self.duplicates.iter().any(|duplicate| duplicate.reason == Reason::PossibleDuplicate)
     }
 
     pub(crate) fn add_cause(self, rejection: &Rejection) -> Self {

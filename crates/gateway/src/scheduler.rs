@@ -129,6 +129,8 @@ struct Slot {
     /// `None` while it counts as held: from its acceptance or a hold until its next attempt.
     due_since: Option<Instant>,
     progress: watch::Sender<Progress>,
+    /// Whether the journal has its refusal. It never joins a chain again, so it delays no other payment.
+    is_refused: bool,
     /// Is set when it joins its chain.
     link_number: u64,
     /// Ends the wait for the receipt of its last signature, or its backoff.
@@ -279,6 +281,7 @@ impl Queue {
                 stage: Stage::Ready,
                 due_since: (!is_held).then_some(acceptance),
                 progress: watch::Sender::new(Progress::Pending { reason, earliest_ms: 0 }),
+                is_refused: false,
                 link_number: 0,
                 cancellation: None,
             };
@@ -452,6 +455,10 @@ impl Queue {
         for lane @ Lane { chain, chain_load, ready, outdated, .. } in &self.lanes {
             let (mut active, mut is_blocked) = (*chain_load, false);
             for sequence in ready {
+                if self.slots[sequence].is_refused {
+                    candidates.push(self.slots[sequence].candidate.clone());
+                    continue;
+                }
                 let (candidate, is_signed) = (&self.slots[sequence].candidate, chain.contains(sequence));
                 // A payment that was held joins the chain once the later payments in it have their results.
                 is_blocked |= !is_signed
@@ -475,8 +482,8 @@ impl Queue {
         candidates
     }
 
-    /// A reset of ledger time makes every signature stale, and can make any payment due, also one whose refusal
-    /// is being recorded. So all join their chains again in the order of their acceptance.
+    /// A reset of ledger time makes every signature stale, and can make any held payment due.
+    /// So all join their chains again in the order of their acceptance.
     fn clear_chains(&mut self) {
         Vec::from_iter(self.slots.keys().copied())
             .into_iter()
@@ -487,7 +494,9 @@ impl Queue {
     fn restart_attempt(&mut self, sequence: u64) {
         self.set_signed(sequence, false);
         self.stale.remove(&sequence);
-        if let Some(slot) = self.slots.get_mut(&sequence).filter(|slot| slot.stage == Stage::Running) {
+        if let Some(slot) =
+            self.slots.get_mut(&sequence).filter(|slot| slot.stage == Stage::Running && !slot.is_refused)
+        {
             slot.cancel_attempt();
             self.lanes[slot.candidate.payment.priority as usize].outdated.insert(sequence);
         }
@@ -507,6 +516,13 @@ impl Queue {
             slot.stage = Stage::Running;
             slot.due_since.get_or_insert_with(Instant::now);
         });
+    }
+
+    /// Starts the attempt to record a refusal that the journal has.
+    pub fn start_refusal(&mut self, sequence: u64) {
+        self.stale.remove(&sequence);
+        self.update_slot(sequence, |slot| slot.is_refused = true);
+        self.start_resolution(sequence);
     }
 
     /// Adds the payment to its chain. Returns `None` if it must not be sent yet, or was withdrawn.
@@ -593,7 +609,6 @@ impl Queue {
             }
             lane.backoffs.insert(sequence);
             successors.extend(lane.chain.range(sequence + 1..));
-            // The record of a refusal is in no chain. It has no deadline, and may have a long queue for an HSM.
             if let Failure::StaleCheck = failure {
                 self.stale.extend(successors.iter().chain([&sequence]));
             }
@@ -820,21 +835,18 @@ mod tests {
     }
 
     #[test]
-    fn known_issue_later_payments_pass_an_unrecorded_refusal_if_the_local_clock_is_ahead_too() {
-        let mut queue = build_queue(&[Priority::Normal; 2]);
-        let correct_time_ms = get_last_ms(&queue);
-        let wrong_time_ms = correct_time_ms + meridel_types::DAY_MS;
-        queue.start_resolution(0);
-        queue.update_barriers(wrong_time_ms);
-        let has_passed = list_sequences(&mut queue, wrong_time_ms) == [1] && !is_behind_barrier(&queue, 1);
+    fn refused_payment_delays_no_other() {
+        let mut queue = build_queue(&[Priority::Normal; 3]);
+        queue.start_refusal(0);
+        assert_eq!(list_sequences(&mut queue, 10), [1, 2]);
+        assert_eq!(list_sequences(&mut queue, 5), [1, 2], "after a reset");
+        queue.start_submission(1);
         queue.repeat_attempt(0);
-        queue.update_barriers(correct_time_ms);
-        assert_eq!(list_sequences(&mut queue, correct_time_ms)[0], 0);
-        assert!(has_passed, "the known issue is fixed");
+        assert_eq!(list_sequences(&mut queue, 5), [0, 2]);
     }
 
     #[test]
-    fn running_refusal_delays_only_later_payments_of_its_priority_after_a_reset() {
+    fn running_attempt_delays_only_later_payments_of_its_priority_after_a_reset() {
         for has_result in [false, true] {
             let mut queue =
                 build_queue(&[Priority::Normal, Priority::Normal, Priority::Normal, Priority::Urgent]);

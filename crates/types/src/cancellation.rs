@@ -81,13 +81,18 @@ impl CancellationKey {
 impl CancelledBatch {
     /// Covers each date whose window overlaps that of `batch`. An equal payment of another week passes.
     pub fn from_withdrawal(batch: &Batch) -> Self {
-        Self { last_date: Date(batch.date.0.saturating_add(OVERLAP_DAYS)), ..Self::from_late_refusal(batch) }
+        Self::from_key(CancellationKey::from_batch(batch), batch.date)
+    }
+
+    /// Like [`Self::from_withdrawal`], for a batch of which only `key` and `date` are known.
+    pub fn from_key(key: CancellationKey, date: Date) -> Self {
+        let first_date = Date(date.0.saturating_sub(OVERLAP_DAYS));
+        Self { key, first_date, last_date: Date(date.0.saturating_add(OVERLAP_DAYS)) }
     }
 
     /// Covers no later date, since a sender keeps the id when it corrects the date of a late batch.
     pub fn from_late_refusal(batch: &Batch) -> Self {
-        let first_date = Date(batch.date.0.saturating_sub(OVERLAP_DAYS));
-        Self { key: CancellationKey::from_batch(batch), first_date, last_date: batch.date }
+        Self { last_date: batch.date, ..Self::from_withdrawal(batch) }
     }
 
     pub fn covers_date(&self, date: Date) -> bool {

@@ -5,18 +5,16 @@ use std::sync::Arc;
 use meridel_client::get_unix_ms;
 use meridel_types::{Error, ErrorCode};
 
-use super::convert_client_error;
+use super::{convert_client_error, tracking::TrackedPayment};
 use crate::{
     Gateway,
     credentials::Token,
-    journal::{Admission, AdmissionTerms, LOST_CORRECTION_CAUSE, LedgerView, PaymentRequest},
+    journal::{Admission, AdmissionTerms, PaymentRequest},
     message::{Message, Origin, Payment},
     result::PaymentResult,
     scheduler::{Backlog, Load},
     submitter::FENCE_CAUSE,
 };
-
-use super::tracking::TrackedPayment;
 
 pub(super) fn check_fence(is_fenced: bool) -> Result<(), Error> {
     if is_fenced { Err(ErrorCode::Unavailable.with(FENCE_CAUSE)) } else { Ok(()) }
@@ -47,13 +45,20 @@ enum Precondition {
     FirstRead,
     /// [`crate::submitter::Submitter::scan_history`].
     History,
+    /// [`crate::submitter::Submitter::revoke_lost_signatures`].
+    Revocation,
 }
 
 enum AdmissionStep {
     Tracked(TrackedPayment),
-    Ordered { payment: Arc<Payment>, position: u64 },
+    Ordered {
+        payment: Arc<Payment>,
+        position: u64,
+    },
     OverLimit(String),
-    Needs(Precondition),
+    NeedsFirstRead,
+    /// The journal would refuse it, but may lack its entry or its signature.
+    UnconfirmedRefusal(Arc<Payment>),
 }
 
 /// The inner error names the limit of `token` that the payment exceeds.
@@ -72,25 +77,36 @@ pub(super) async fn admit_message(
     let needs_history = !message.earlier_forms.is_empty()
         || (message.payment.original.has_generated_id && !submitter.has_completed_round());
     let mut precondition = if needs_history { Precondition::History } else { Precondition::None };
+    let (record_decline, mut refused_payment) = (|_: &Error| record_admission(&Admission::Declined), None);
     loop {
-        let mut view = None;
+        let mut time_ms = None;
         match precondition {
             Precondition::None => {}
             Precondition::FirstRead => submitter.wait_for_first_read().await,
-            Precondition::History => {
-                let scan = submitter.scan_history().await;
-                view = Some(scan.inspect_err(|_| record_admission(&Admission::Declined))?);
+            Precondition::History | Precondition::Revocation => {
+                time_ms = Some(submitter.scan_history().await.inspect_err(record_decline)?.time_ms);
             }
         }
-        let (payment, refusal) =
-            gateway.driver.identify_payment(&message, view.map(|view| view.time_ms)).await?;
-        if let Some(refusal) = refusal {
-            record_admission(&Admission::Refused(refusal.clone()));
-            return Ok(Ok(TrackedPayment::from_result(Arc::new(payment), PaymentResult::Refused(refusal))));
+        if let Some(payment) = refused_payment.take() {
+            submitter.revoke_lost_signatures(&payment).await.inspect_err(record_decline)?;
         }
+        let (payment, refusal) = gateway.driver.identify_payment(&message, time_ms).await?;
         // A reload may have changed the token during any of the waits above.
         let token = gateway.credentials.borrow().refresh_token(token, true)?;
-        match admit_payment(gateway, &token, payment, request.clone(), precondition, view).await? {
+        let step = match refusal {
+            None => admit_payment(gateway, &token, payment, request.clone(), precondition).await?,
+            Some(_) if precondition < Precondition::Revocation => {
+                AdmissionStep::UnconfirmedRefusal(Arc::new(payment))
+            }
+            Some(refusal) => {
+                record_admission(&Admission::Refused(refusal.clone()));
+                AdmissionStep::Tracked(TrackedPayment::from_result(
+                    Arc::new(payment),
+                    PaymentResult::Refused(refusal),
+                ))
+            }
+        };
+        match step {
             AdmissionStep::Tracked(tracked) => return Ok(Ok(tracked)),
             AdmissionStep::Ordered { payment, position } => {
                 let receipt =
@@ -98,7 +114,10 @@ pub(super) async fn admit_message(
                 return Ok(Ok(TrackedPayment::from_result(payment, PaymentResult::Ordered(receipt))));
             }
             AdmissionStep::OverLimit(cause) => return Ok(Err(cause)),
-            AdmissionStep::Needs(next) => precondition = next,
+            AdmissionStep::NeedsFirstRead => precondition = Precondition::FirstRead,
+            AdmissionStep::UnconfirmedRefusal(payment) => {
+                (precondition, refused_payment) = (Precondition::Revocation, Some(payment));
+            }
         }
     }
 }
@@ -115,7 +134,6 @@ async fn admit_payment(
     payment: Payment,
     request: PaymentRequest,
     precondition: Precondition,
-    view: Option<LedgerView>,
 ) -> Result<AdmissionStep, Error> {
     let (submitter, monitor) = (Arc::clone(&gateway.submitter), Arc::clone(&gateway.monitor));
     let ledger_time_ms = submitter.ledger_time.estimate_time_ms();
@@ -136,7 +154,6 @@ async fn admit_payment(
     let expires_at_ms = submitter.estimate_expiry_ms(&payment);
     let terms = AdmissionTerms {
         ledger_time_ms,
-        view,
         expires_at_ms,
         allows_new: capacity.is_ok() && !is_premature,
         allows_resumption,
@@ -149,11 +166,10 @@ async fn admit_payment(
     let track = move |admission| {
         drop(request);
         match admission {
-            // It may be a retry of a batch whose entry is not indexed yet.
-            Admission::Refused(_) | Admission::OverLimit(_) if precondition < Precondition::History => {
-                return Ok(AdmissionStep::Needs(Precondition::History));
+            Admission::Refused(_) | Admission::OverLimit(_) if precondition < Precondition::Revocation => {
+                return Ok(AdmissionStep::UnconfirmedRefusal(payment));
             }
-            Admission::Declined if is_premature => return Ok(AdmissionStep::Needs(Precondition::FirstRead)),
+            Admission::Declined if is_premature => return Ok(AdmissionStep::NeedsFirstRead),
             _ => monitor.record_admission(&payment, &admission),
         }
         let (sequence, progress) = match admission {
@@ -173,11 +189,6 @@ async fn admit_payment(
             }
             Admission::Declined => {
                 return Err(capacity.and(held_capacity).expect_err("the terms forbade it"));
-            }
-            Admission::Undecided(refusal) => {
-                return Err(
-                    ErrorCode::Unavailable.with(format!("{LOST_CORRECTION_CAUSE}: {}", refusal.message))
-                );
             }
             Admission::OverLimit(cause) => return Ok(AdmissionStep::OverLimit(cause)),
         };

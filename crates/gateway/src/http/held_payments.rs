@@ -69,13 +69,16 @@ pub(super) async fn withdraw_payment(
     };
     // Another client may have sent the same batch, and the gateway with the current key may hold it too.
     let scan = submitter.scan_history().await;
-    let view = scan.as_ref().ok().copied();
+    let ledger = scan.as_ref().ok().copied();
     let confirmation = match (scan, &requested) {
-        (Ok(view), Some(stored)) => submitter.confirm_withdrawal_with_timeout(stored, view).await,
+        (Ok(ledger), Some(stored)) => submitter.confirm_withdrawal_with_timeout(stored, ledger).await,
         (scan, _) => scan.map(drop).map_err(|error| anyhow::anyhow!(error.message)),
     };
     check_fence(submitter.is_fenced())?;
-    let is_final = view.is_some() && !submitter.may_have_lost_signature(view).await?;
+    let is_final = match ledger {
+        Some(ledger) => !submitter.has_unrevoked_signatures(ledger.time_ms).await?,
+        None => false,
+    };
     let sequence = requested.as_ref().map(|stored| stored.sequence);
     match (submitter.request_withdrawal(batch_id.clone(), sequence).await?, requested) {
         // In the second case, the payment has ended, and a correction has replaced it.

@@ -71,7 +71,7 @@ pub(super) async fn submit_payment(
             report
         }
         Err(rejection) => {
-            let answer = gateway.driver.answer_rejection(rejection).await;
+            let answer = gateway.driver.answer_rejection(rejection, &*gateway.submitter).await;
             let (result, report) = answer.map_err(convert_driver_error)?;
             gateway.monitor.record_invalid_message(&token.name, &report);
             Report::from_result(&result, report)
@@ -117,6 +117,8 @@ async fn get_tracked_payment(gateway: &Gateway, batch_id: String) -> Result<Trac
     let Progress::Finished(PaymentResult::Refused(refusal)) = tracked.progress.borrow().clone() else {
         return Ok(tracked);
     };
+    // The message may have been sent again, and signed, after the backup that this journal is from.
+    gateway.submitter.revoke_lost_signatures(&tracked.payment).await?;
     // Another client may have paid the batch since its refusal.
     if let Some(receipt) =
         gateway.driver.find_paid_copy(&tracked.payment).await.map_err(convert_driver_error)?

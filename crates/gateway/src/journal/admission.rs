@@ -12,7 +12,7 @@ use super::{
     payments::{StoredPayment, delete_finished_payment, insert_payment, list_payments},
     readings::{PaymentRequest, is_unverified, store_request, verify_reading},
     records::Records,
-    restore::{LedgerView, is_suspended, may_be_lost_correction, may_have_lost_signature, remove_suspension},
+    restore::{is_suspended, remove_suspension},
     retention::is_older_than_index,
     token_usage::charge_token,
     withdrawals::is_withdrawn,
@@ -33,8 +33,6 @@ pub(crate) enum Admission {
         position: u64,
     },
     Refused(Refusal),
-    /// A suspended payment has its identifiers, and it may be a correction that was signed after the backup.
-    Undecided(Refusal),
     /// The terms do not allow it.
     Declined,
     /// The payment is new, and exceeds a limit of its token for this cause.
@@ -44,8 +42,6 @@ pub(crate) enum Admission {
 /// The circumstances of an admission.
 pub(crate) struct AdmissionTerms {
     pub ledger_time_ms: Option<u64>,
-    /// From the request's own scan of the history.
-    pub view: Option<LedgerView>,
     pub expires_at_ms: Option<u64>,
     pub allows_new: bool,
     /// Whether a retry may end a suspension.
@@ -65,18 +61,7 @@ impl Journal {
         terms: AdmissionTerms,
         callback: impl FnOnce(Admission) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let admit = move |records: Records| {
-            let view = terms.view;
-            Ok(match (admit_payment(records, Arc::clone(&payment), terms)?, view) {
-                (Admission::Refused(refusal), Some(view))
-                    if may_be_lost_correction(records, &payment, view.time_ms, Some(view.payment_key))? =>
-                {
-                    Admission::Undecided(refusal)
-                }
-                (admission, _) => admission,
-            })
-        };
-        self.database.run_with_callback(admit, callback).await
+        self.database.run_with_callback(move |records| admit_payment(records, payment, terms), callback).await
     }
 }
 
@@ -100,7 +85,6 @@ impl StoredPayment {
 fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTerms) -> Result<Admission> {
     let AdmissionTerms {
         ledger_time_ms,
-        view,
         expires_at_ms,
         allows_new,
         allows_resumption,
@@ -170,18 +154,10 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
         (Some(answer), _) => return Ok(answer),
         (None, _) => {}
     }
-    if let Classification::Duplicates(duplicates) = &classification {
-        let refusal = Refusal::from_duplicates(duplicates.clone());
-        // Only the check can revoke a lost signature before it refuses the payment.
-        let needs_revocation = match view.filter(|_| refusal.has_possible_duplicate()) {
-            Some(view) => may_have_lost_signature(records, &payment, view.time_ms, Some(view.payment_key))?,
-            None => false,
-        };
-        if !needs_revocation {
-            return Ok(Admission::Refused(refusal));
-        }
-    }
     match classification {
+        Classification::Duplicates(duplicates) => {
+            return Ok(Admission::Refused(Refusal::from_duplicates(duplicates)));
+        }
         Classification::Behind(..) if !allows_held => return Ok(Admission::Declined),
         _ if !allows_new => return Ok(Admission::Declined),
         // The first copy came through another client, so this one moves no money and is not charged.

@@ -15,8 +15,9 @@ use super::{
     commit_counter::CommitCounter,
     database::{DAMAGE_SETTINGS, LOCK_TIMEOUT},
     keys::{Table, get_final_number},
+    lost_signatures::mark_lost_signatures,
     records::Records,
-    restore::{mark_backup, suspend_payment},
+    restore::suspend_payment,
 };
 
 /// An empty file beside the journal, whose modification time is that of the last backup.
@@ -94,7 +95,7 @@ fn copy_journal(path: &Path, copy_path: &Path) -> Result<BackupSummary> {
     for (key, _) in &pending {
         suspend_payment(records, get_final_number(key))?;
     }
-    mark_backup(records)?;
+    mark_lost_signatures(records)?;
     records.write_changes()?;
     copy.execute_batch("COMMIT")?;
     drop(copy);

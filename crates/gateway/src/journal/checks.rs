@@ -4,11 +4,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use meridel_iso20022::Rejection;
+use meridel_iso20022::{Reason, Rejection};
 use meridel_types::{DAY_MS, Date, Error, Hash, LedgerCommitment};
 
 use super::{
     Journal,
+    cancellations::{CancellationRequest, find_request, store_request},
     claims::{
         Claim, allocate_sequence, insert_claim, is_pending, record_declaration, record_signature,
         update_expiry,
@@ -18,9 +19,9 @@ use super::{
     payments::read_payment,
     readings::verify_reading,
     records::Records,
-    restore::{LOST_CORRECTION_CAUSE, is_suspended, may_be_lost_correction, may_have_lost_signature},
+    restore::is_suspended,
     timing::{Timing, check_times},
-    withdrawals::{has_withdrawal_request, is_withdrawn},
+    withdrawals::is_withdrawn,
 };
 use crate::{
     classification::{Classification, Duplicate, KnownBatch, Status, classify_message, list_duplicates},
@@ -29,6 +30,9 @@ use crate::{
     result::Refusal,
 };
 
+/// 2026-01-01, which precedes the first release. No correction of the clocks reopens an earlier date window.
+const MIN_CORRECT_TIME_MS: u64 = 1_767_225_600_000;
+
 /// One check of a payment, against `ledger`.
 #[derive(Clone)]
 pub(crate) struct Attempt {
@@ -36,7 +40,7 @@ pub(crate) struct Attempt {
     /// `None` for `meridel submit`.
     pub sequence: Option<u64>,
     pub ledger: LedgerCommitment,
-    /// Applies unless the journal has an expiry for the payment.
+    /// Applies unless the journal has an earlier expiry for the payment.
     pub expires_at_ms: u64,
     /// Whether the payment key can sign, and no barrier precedes the payment. If not, the check records no signature.
     pub has_key: bool,
@@ -44,7 +48,7 @@ pub(crate) struct Attempt {
 
 #[derive(Debug)]
 pub(crate) enum Verdict {
-    /// No later check refuses the payment while this copy can settle. An expiry of 0 overrides the stored one.
+    /// No later check refuses the payment while this copy can settle.
     Sign {
         expires_at_ms: u64,
     },
@@ -53,9 +57,8 @@ pub(crate) enum Verdict {
     Retry {
         position: u64,
     },
+    /// The gateway's payment is never signed again. The refusal is final once the ledger lacks no record for it.
     Refuse(Refusal),
-    /// The refusal is final only once no signature of the replaced journal can settle.
-    Revoke,
 }
 
 /// Why a payment is neither signed nor refused now.
@@ -113,10 +116,8 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
     match verdict {
         Verdict::Sign { expires_at_ms } if !has_key => Ok(Verdict::Wait(Delay::NoKey { expires_at_ms })),
         Verdict::Sign { expires_at_ms } => {
-            let select =
-                |stored_ms: Option<u64>| stored_ms.filter(|_| expires_at_ms > 0).or(Some(expires_at_ms));
-            let store = |sequence| update_expiry(records, sequence, select);
-            let expires_at_ms = sequence.map_or(Ok(None), store)?.unwrap_or(expires_at_ms);
+            // It is at most the stored one, which a reset of ledger time can leave far ahead.
+            sequence.map(|sequence| update_expiry(records, sequence, |_| Some(expires_at_ms))).transpose()?;
             if let Some(message) = unclaimed {
                 insert_claim(records, payment, &message, allocate_sequence(records)?)?;
             }
@@ -146,18 +147,14 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
                 _ => verdict,
             })
         }
-        Verdict::Refuse(refusal)
-            if sequence.is_none() && may_be_lost_correction(records, payment, ledger.time_ms, None)? =>
-        {
-            let cause = format!("{LOST_CORRECTION_CAUSE}: {}", refusal.message);
-            Ok(Verdict::Wait(Delay::Behind { cause, sequence: None }))
-        }
-        // The replaced journal may have known that they differ, and the ledger does not compare similar payments.
-        Verdict::Refuse(refusal)
-            if refusal.has_possible_duplicate()
-                && may_have_lost_signature(records, payment, ledger.time_ms, None)? =>
-        {
-            Ok(Verdict::Revoke)
+        Verdict::Refuse(mut refusal) => {
+            refusal.is_past_date_window |=
+                matches!(refusal.reason, Reason::Expired | Reason::PastSettlementDate)
+                    && (MIN_CORRECT_TIME_MS..=ledger.time_ms).contains(&payment.batch.get_window_ms().end);
+            if let Some(sequence) = sequence {
+                store_request(records, sequence, &CancellationRequest::Refusal(refusal.clone()))?;
+            }
+            Ok(Verdict::Refuse(refusal))
         }
         _ => Ok(verdict),
     }
@@ -227,8 +224,16 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
         matches!(classification, Classification::Retry(KnownBatch { status: Status::Ordered { .. }, .. }));
     let expires_at_ms = if is_rejected { 0 } else { expires_at_ms };
     if !is_decided {
-        if accepted_sequence.map_or(Ok(false), |sequence| has_withdrawal_request(records, sequence))? {
-            return wait(Delay::WithdrawalRequested);
+        match accepted_sequence.map_or(Ok(None), |sequence| find_request(records, sequence))? {
+            Some(CancellationRequest::Withdrawal) => return wait(Delay::WithdrawalRequested),
+            Some(CancellationRequest::Refusal(refusal)) if sequence.is_some() => {
+                return Ok((Verdict::Refuse(refusal), SignatureRecords::default()));
+            }
+            Some(CancellationRequest::Refusal(_)) => {
+                let cause = format!("the gateway is recording its refusal of batch {:?}", message.batch_id);
+                return wait(Delay::Behind { cause, sequence: accepted_sequence });
+            }
+            None => {}
         }
         if sequence.map_or(Ok(false), |sequence| is_suspended(records, sequence))? {
             return wait(Delay::Suspended);

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use meridel_types::{Entry, EntryBody, Error, LedgerCommitment};
+use meridel_types::{Entry, EntryBody, Error, LedgerCommitment, normalize_batch_id};
 
 use super::{
     Journal,
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     classification::{Classification, Duplicate, Known, Status, classify_message, list_duplicates},
-    identity::{Identity, normalize_batch_id},
+    identity::Identity,
     message::Payment,
     result::Refusal,
 };
@@ -67,17 +67,17 @@ impl Journal {
         self.database.run_operation(find).await
     }
 
-    /// Returns the position of a copy of a payment that is older than the index. The history must be indexed.
-    pub(crate) async fn search_pruned_copy(&self, payment: &Payment) -> Result<Option<u64>> {
-        let ledger = self.scans.borrow().indexed.expect("the caller has scanned the history");
+    /// Like [`Self::find_earlier_use`], for the entries that are older than the index, which must reach `ledger`.
+    pub(crate) async fn search_pruned_use(
+        &self,
+        payment: &Payment,
+        ledger: LedgerCommitment,
+    ) -> Result<Option<Verdict>> {
         let entries = self.search_date_window(payment, ledger).await?;
         if entries.is_empty() {
             return Ok(None);
         }
-        Ok(match self.find_earlier_use(payment.compute_identity(), Some(ledger.time_ms), entries).await? {
-            Some(Verdict::Retry { position }) => Some(position),
-            _ => None,
-        })
+        Ok(self.find_earlier_use(payment.compute_identity(), Some(ledger.time_ms), entries).await?)
     }
 
     /// Returns the related entries in the date window of a payment that is older than the index. That takes long.

@@ -17,8 +17,8 @@ use super::{
     commit_counter::CommitCounter,
     keys::Table,
     locks::{GatewayLock, LockTimeout, try_lock_file},
+    lost_signatures::mark_lost_signatures,
     records::Records,
-    restore::mark_backup,
     rows::RowCache,
 };
 
@@ -155,7 +155,7 @@ fn open_files(
     commit_transaction(transaction, &cache, &counter, |records| {
         // A backup of version 3 has no mark of its own, but is not in WAL mode.
         if stored_version > 0 && mode != "wal" {
-            mark_backup(records)?;
+            mark_lost_signatures(records)?;
         }
         initialize(records, stored_version)
     })?;

@@ -13,10 +13,10 @@ use meridel_types::{
 
 use super::{
     Journal,
+    cancellations::record_cancellation,
     keys::{Table, get_final_number},
     payments::find_first_acceptance_ms,
     records::{Records, Trailing},
-    restore::detect_earlier_journal,
     retention::{
         PRUNED_PER_OPERATION, RETENTION_MS, delete_delayed_records, delete_records, schedule_deletion,
     },
@@ -92,7 +92,8 @@ pub(super) struct ScanState {
     /// The largest ledger that a scan was asked for. The next scan goes that far, and so serves all that wait.
     target: Option<LedgerCommitment>,
     /// The ledger of the last scan that succeeded.
-    pub indexed: Option<LedgerCommitment>,
+    indexed: Option<LedgerCommitment>,
+    first: Option<LedgerCommitment>,
 }
 
 impl Journal {
@@ -101,7 +102,13 @@ impl Journal {
         let known_size = self.scans.borrow().target.map_or(0, |target| target.size);
         let read = self.client.read_state(None, false).await?;
         self.require_same_history(read.ledger.size >= known_size).await?;
+        self.scans.send_modify(|scans| _ = scans.first.get_or_insert(read.ledger));
         Ok(read)
+    }
+
+    /// Returns the ledger of this process's first read. No earlier process has signed a history check with a later one.
+    pub(crate) fn get_first_ledger(&self) -> Option<LedgerCommitment> {
+        self.scans.borrow().first
     }
 
     /// Indexes the bank's entries at least up to the end of `ledger`, which must be verified.
@@ -110,7 +117,7 @@ impl Journal {
             scans.target = scans.target.filter(|target| target.size > ledger.size).or(Some(ledger))
         });
         let _guard = self.scan_lock.lock().await;
-        let ScanState { target, indexed } = *self.scans.borrow();
+        let ScanState { target, indexed, .. } = *self.scans.borrow();
         // A much earlier time follows a reset, which needs a scan even at the same size.
         if indexed.is_some_and(|indexed| {
             ledger.size <= indexed.size
@@ -118,12 +125,7 @@ impl Journal {
         }) {
             return Ok(());
         }
-        let progress = self
-            .database
-            .run_operation(move |records| {
-                detect_earlier_journal(records, ledger.size, &[]).and_then(|()| read_progress(records))
-            })
-            .await?;
+        let progress = self.database.run_operation(read_progress).await?;
         let cursor = progress.cursor;
         if indexed.is_none() {
             self.check_ledger_size(&progress, ledger).await?;
@@ -163,7 +165,6 @@ impl Journal {
             let (position, root) = (positions.end, reader.compute_root());
             let record = move |records: Records| {
                 record_entries(records, &entries)?;
-                detect_earlier_journal(records, ledger.size, &entries)?;
                 root.iter().try_for_each(|root| {
                     records.put_value(&Table::CursorRoot.build_key(&[]), &(position, root))
                 })?;
@@ -243,14 +244,6 @@ impl Journal {
             (Status::Ordered { position, rejected_count: 0 }, compute_entry_time_ms(entry));
         let time_ms = self.database.run_operation(move |records| find_entry_time_ms(records, status)).await?;
         Ok(time_ms.is_none_or(|time_ms| time_ms == expected_ms))
-    }
-
-    /// Whether the index has an entry that took `batch_id`.
-    pub(crate) async fn has_batch_id(&self, batch_id: String) -> Result<bool, Error> {
-        let find = move |records: Records| {
-            Ok(list_ordered_batches(records, &batch_id)?.iter().any(|(_, batch)| batch.batch_id == batch_id))
-        };
-        self.database.run_operation(find).await
     }
 
     /// Fails the journal if it has indexed an entry that the ledger lacks.
@@ -370,6 +363,11 @@ fn compute_entry_time_ms(entry: &Entry) -> u64 {
     }
 }
 
+/// Returns the ledger time of the last scan.
+pub(super) fn find_scan_time_ms(records: Records) -> Result<Option<u64>> {
+    Ok(find_cursor(records)?.map(|cursor| cursor.ledger_time_ms))
+}
+
 fn find_cursor(records: Records) -> Result<Option<Cursor>> {
     records.find_value(&Table::Cursor.build_key(&[]))
 }
@@ -416,6 +414,7 @@ pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Re
     }
     let transfers = entry.list_settled_transfers(position).map(|settled| settled.transfer);
     let transfer_keys = transfers.filter(|transfer| transfer.uetr.is_some()).map(TransferKey::from_transfer);
+    keys.extend(record_cancellation(records, entry)?);
     keys.extend(record_settlements(records, position, batch, transfer_keys)?);
     if let Some(TransactionIds { value_date, digests, .. }) = &batch.transaction_ids {
         for SettledTransfer { transfer_index: index, transfer, .. } in entry.list_settled_transfers(position)

@@ -1,6 +1,6 @@
 //! The keys of the journal's records. Numbers in keys are big-endian, so that they sort.
 
-use crate::identity::normalize_batch_id;
+use meridel_types::normalize_batch_id;
 
 /// The first byte of a key. Each comment gives the rest of the key, and the value.
 #[derive(Clone, Copy)]
@@ -50,10 +50,10 @@ pub(super) enum Table {
     Suspended = 24,
     /// By normalized batch id and the value's hash: the batch id and the content of a withdrawn message.
     Withdrawals = 25,
-    /// By sequence number: nothing, for a pending payment whose withdrawal is not confirmed yet.
-    WithdrawalRequests = 26,
-    /// In a new or restored journal: the first read of the ledger since then, if there was one.
-    Restore = 27,
+    /// By sequence number: the `CancellationRequest` of a pending payment that is never signed again.
+    CancellationRequests = 26,
+    /// While a signature of a replaced journal may settle: the first `StoredView` since then, if there was one.
+    LostSignatures = 27,
     /// By day and token name: the token's totals.
     DailyUsage = 28,
     /// The date of the last run since `DeletionMark` was set, and the number of days with a run.
@@ -66,11 +66,11 @@ pub(super) enum Table {
     GeneratedIds = 32,
     /// By sequence number: nothing, for a pending payment that only another release has read.
     Unverified = 33,
-    /// Until the history shows that the bank had another journal: the ledger's size at this one's first scan.
+    /// From version 4: a mark of the bank's first journal.
     FirstJournal = 34,
     /// By content: the next sequence number when the batch was first signed with `SimilarPolicy::Allow`.
     Declarations = 35,
-    /// By the value's hash: an encoded value of `Withdrawals` that the ledger lacks.
+    /// By the value's hash: an encoded value of `Withdrawals` for which the ledger has no cancellation.
     UnpublishedWithdrawals = 36,
     /// By sequence number: nothing, for a payment that a scan has withdrawn, until the gateway's queue knows.
     ScannedWithdrawals = 37,
@@ -92,6 +92,8 @@ pub(super) enum Table {
     RequestBytes = 52,
     /// By sequence number: the latest time of a pending payment that was accepted without its times.
     Deadlines = 53,
+    /// By an encoded `CancelledBatch` of an indexed entry: nothing.
+    Cancellations = 60,
 }
 
 impl Table {

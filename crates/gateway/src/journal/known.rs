@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet, hash_map::Entry};
 
 use anyhow::{Context, Result};
-use meridel_types::{DAY_MS, Date, Hash, Uetr, decode, encode};
+use meridel_types::{DAY_MS, Date, Hash, Uetr, decode, encode, normalize_batch_id};
 
 use super::{
     claims::{Claim, StoredContent, find_signature, is_pending},
@@ -15,7 +15,7 @@ use crate::{
     classification::{
         Classification, Identifier, Known, KnownBatch, KnownTransfer, Status, classify_message,
     },
-    identity::{BatchContent, Identity, SimilarPolicy, TransferKey, normalize_batch_id},
+    identity::{BatchContent, Identity, SimilarPolicy, TransferKey},
     message::Payment,
 };
 

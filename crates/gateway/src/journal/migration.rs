@@ -13,12 +13,12 @@ use super::{
     claims::{Claim, get_deletion_ms, insert_claim, is_pending, record_signature},
     history::record_transaction_ids,
     keys::{Table, get_final_number},
+    lost_signatures::mark_lost_signatures,
     payments::{StoredPayment, insert_payment, load_payment, record_result},
     readings::mark_pending_unverified,
     records::Records,
-    restore::mark_backup,
     token_usage::store_usage,
-    withdrawals::record_unpublished_withdrawal,
+    withdrawals::{mark_uncancelled_withdrawals, record_unpublished_withdrawal},
 };
 use crate::{
     classification::Duplicate,
@@ -44,6 +44,8 @@ pub(super) fn migrate_version_4(records: Records) -> Result<()> {
         let marks = records.list_prefix::<String>(&table.build_key(&[]))?;
         marks.iter().try_for_each(|(key, _)| records.remove_key(key))?;
     }
+    records.remove_key(&Table::FirstJournal.build_key(&[]))?;
+    mark_uncancelled_withdrawals(records)?;
     mark_pending_unverified(records)
 }
 
@@ -55,7 +57,7 @@ pub(super) fn migrate_version_3(records: Records) -> Result<()> {
     // Suspended payments show that this version has restored the journal.
     for (key, ()) in records.list_prefix(&Table::Suspended.build_key(&[]))? {
         if is_pending(records, get_final_number(&key))? {
-            mark_backup(records)
+            mark_lost_signatures(records)
         } else {
             records.remove_key(&key)
         }?;

@@ -3,6 +3,7 @@
 
 mod admission;
 mod backup;
+mod cancellations;
 mod checks;
 mod claims;
 mod commit_counter;
@@ -14,6 +15,7 @@ mod keys;
 mod known;
 mod listing;
 mod locks;
+mod lost_signatures;
 mod migration;
 mod payments;
 mod readings;
@@ -38,12 +40,13 @@ use tokio::sync::{Mutex, watch};
 pub(crate) use self::{
     admission::{Admission, AdmissionTerms},
     backup::find_backup_time_s,
+    cancellations::MissingRecord,
     checks::{Attempt, Delay, Verdict},
     listing::{PageCursor, PaymentKind},
+    lost_signatures::LedgerView,
     payments::{PendingPayment, StoredPayment},
     readings::PaymentRequest,
-    restore::{LOST_CORRECTION_CAUSE, LedgerView},
-    withdrawals::{Withdrawal, encode_withdrawal},
+    withdrawals::{Withdrawal, WithdrawnMessage},
 };
 pub use self::{backup::BackupSummary, database::DatabaseExit, locks::GatewayLock};
 use self::{database::Database, keys::Table, records::Records};
@@ -79,7 +82,7 @@ impl Journal {
             match stored_version {
                 0 => {
                     records.put_value(&key, &expected)?;
-                    restore::mark_new_journal(records)?;
+                    lost_signatures::mark_lost_signatures(records)?;
                 }
                 1 => records.put_value(&key, &migration::migrate_version_1(records)?)?,
                 2 => migration::migrate_version_2(records)?,

@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 use super::{
     Journal,
+    cancellations::has_withdrawal_request,
     claims::{allocate_sequence, insert_claim, is_pending, remove_claim, update_expiry},
     history::{record_entry, record_transaction_ids},
     keys::{Table, get_final_number},
@@ -20,7 +21,6 @@ use super::{
     retention::PRUNED_PER_OPERATION,
     timing::MAX_HOLD_DAYS,
     token_usage::refund_token,
-    withdrawals::has_withdrawal_request,
 };
 use crate::{
     identity::{Identity, SimilarPolicy},
@@ -271,7 +271,7 @@ pub(super) fn record_result(
     let batch_id = &payment.batch.batch_id;
     remove_suspension(records, sequence)?;
     remove_reading(records, sequence)?;
-    for table in [Table::Pending, Table::WithdrawalRequests] {
+    for table in [Table::Pending, Table::CancellationRequests] {
         records.remove_key(&table.build_number_key(sequence, &[]))?;
     }
     records.put_value(&Table::Finished.build_number_key(ledger_time_ms, batch_id.as_bytes()), batch_id)?;

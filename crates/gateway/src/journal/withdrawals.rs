@@ -6,11 +6,15 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_iso20022::generate_batch_id;
-use meridel_types::{Error, Hash, decode, encode};
+use meridel_types::{
+    BankId, CancellationKey, CancelledBatch, DUPLICATE_WINDOW_MS, Error, Hash, decode, encode,
+};
 
 use super::{
     Journal, StoredPayment,
+    cancellations::{CancellationRequest, store_request},
     claims::{find_signature, remove_revoked_signature},
+    history::find_scan_time_ms,
     keys::{Table, get_final_number},
     known::{KnownReader, is_retry},
     payments::{find_payment, list_payments, record_result},
@@ -113,23 +117,43 @@ impl Journal {
         self.database.run_with_callback(take, callback).await
     }
 
-    /// Returns some withdrawals of a converted journal that the ledger lacks, as [`encode_withdrawal`] does.
-    pub(crate) async fn list_unpublished_withdrawals(&self) -> Result<Vec<Vec<u8>>, Error> {
+    /// Call it once the cancellation of a message from [`Self::list_unpublished_withdrawals`] is ordered.
+    pub(crate) async fn mark_published(&self, message: &WithdrawnMessage) -> Result<(), Error> {
+        let key = Table::UnpublishedWithdrawals.build_key(&[&compute_message_hash(&encode(message)).0]);
+        self.database.run_operation(move |records| records.remove_key(&key)).await
+    }
+
+    /// Returns some withdrawals of a converted journal for which the ledger has no cancellation.
+    pub(crate) async fn list_unpublished_withdrawals(&self) -> Result<Vec<WithdrawnMessage>, Error> {
         let list = |records: Records| {
             let table = Table::UnpublishedWithdrawals as u8;
-            let messages = records.list_range(&[table], &[table + 1], MAX_UNPUBLISHED_COUNT)?;
-            Ok(messages.into_iter().map(|(_, message)| message).collect())
+            let messages = records.list_range::<Vec<u8>>(&[table], &[table + 1], MAX_UNPUBLISHED_COUNT)?;
+            messages.iter().map(|(_, message)| Ok(decode(message)?)).collect()
         };
         self.database.run_operation(list).await
     }
 }
 
-/// Returns the `message` of the payment's [`meridel_types::Withdrawal`]. Ledgers hold this encoding.
-pub(crate) fn encode_withdrawal(payment: &Payment) -> Vec<u8> {
-    encode(&(&payment.batch.batch_id, WithdrawnContent::new(payment)))
+/// The `message` of a payment's [`meridel_types::Withdrawal`]. Ledgers hold this encoding.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct WithdrawnMessage {
+    batch_id: String,
+    content: WithdrawnContent,
 }
 
-fn read_min_check_size(records: Records) -> Result<u64> {
+impl WithdrawnMessage {
+    pub fn new(payment: &Payment) -> Self {
+        Self { batch_id: payment.batch.batch_id.clone(), content: WithdrawnContent::new(payment) }
+    }
+
+    /// Names the copies that a library may have signed.
+    pub fn to_cancelled_batch(&self, debtor: BankId) -> CancelledBatch {
+        let BatchContent { transfers_hash, date, .. } = self.content.0;
+        CancelledBatch::from_key(CancellationKey::new(debtor, &self.batch_id, transfers_hash), date)
+    }
+}
+
+pub(super) fn read_min_check_size(records: Records) -> Result<u64> {
     Ok(records.find_value(&Table::MinCheckSize.build_key(&[]))?.unwrap_or(0))
 }
 
@@ -155,9 +179,7 @@ fn withdraw_payment(
     {
         return Ok(Withdrawal::TooLate(stored));
     }
-    if !has_withdrawal_request(records, sequence)? {
-        records.put_value(&Table::WithdrawalRequests.build_number_key(sequence, &[]), &())?;
-    }
+    store_request(records, sequence, &CancellationRequest::Withdrawal)?;
     Ok(Withdrawal::Requested(stored))
 }
 
@@ -172,20 +194,32 @@ fn is_revocable(records: Records, stored: &StoredPayment, reader: &mut KnownRead
         && reader.find_ordered_copy(&stored.payment.compute_identity())?.is_none())
 }
 
-pub(super) fn has_withdrawal_request(records: Records, sequence: u64) -> Result<bool> {
-    Ok(records.find_value::<()>(&Table::WithdrawalRequests.build_number_key(sequence, &[]))?.is_some())
+fn mark_unpublished(records: Records, message: &[u8]) -> Result<()> {
+    records.put_value(&Table::UnpublishedWithdrawals.build_key(&[&compute_message_hash(message).0]), &message)
 }
 
+/// Converts a withdrawal of a release before 0.4.0, which only its journal knows.
 pub(super) fn record_unpublished_withdrawal(records: Records, payment: &Payment) -> Result<()> {
-    let message = encode_withdrawal(payment);
+    let message = encode(&WithdrawnMessage::new(payment));
     insert_withdrawal(records, &message)?;
-    records
-        .put_value(&Table::UnpublishedWithdrawals.build_key(&[&compute_message_hash(&message).0]), &message)
+    mark_unpublished(records, &message)
+}
+
+/// Converts the withdrawals of 0.4.0, whose entries stop a library's copy for a week at most. Those of which
+/// a copy can still be ordered are published again.
+pub(super) fn mark_uncancelled_withdrawals(records: Records) -> Result<()> {
+    let time_ms = find_scan_time_ms(records)?.unwrap_or(0);
+    for (_, message) in records.list_prefix::<WithdrawnMessage>(&Table::Withdrawals.build_key(&[]))? {
+        if time_ms < message.content.0.window_end_ms + DUPLICATE_WINDOW_MS {
+            mark_unpublished(records, &encode(&message))?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the withdrawn batch id, or `None` for a `message` that no gateway has encoded.
 pub(super) fn insert_withdrawal(records: Records, message: &[u8]) -> Result<Option<String>> {
-    let Ok((batch_id, content)) = decode::<(String, WithdrawnContent)>(message) else { return Ok(None) };
+    let Ok(WithdrawnMessage { batch_id, content }) = decode(message) else { return Ok(None) };
     let key = Table::WithdrawnTransfers.build_key(&[&content.0.transfers_hash.0, batch_id.as_bytes()]);
     records.put_value(&key, &batch_id)?;
     let key = Table::Withdrawals.build_id_key(&batch_id, &compute_message_hash(message).0);
@@ -202,7 +236,6 @@ pub(super) fn record_published_withdrawal(
     let min_check_size = read_min_check_size(records)?.max(min_ledger_size);
     records.put_value(&Table::MinCheckSize.build_key(&[]), &min_check_size)?;
     let Some(batch_id) = insert_withdrawal(records, message)? else { return Ok(()) };
-    records.remove_key(&Table::UnpublishedWithdrawals.build_key(&[&compute_message_hash(message).0]))?;
     for StoredPayment { sequence, payment, result } in list_payments(records, &batch_id)? {
         if result.is_some() || !is_withdrawn(records, &payment.compute_identity())? {
             continue;
@@ -273,7 +306,7 @@ mod tests {
         let (connection, cache) = (rusqlite::Connection::open_in_memory().unwrap(), Default::default());
         let records = Records(&connection, &cache);
         records.create_tables().unwrap();
-        insert_withdrawal(records, &encode_withdrawal(withdrawn)).unwrap();
+        insert_withdrawal(records, &encode(&WithdrawnMessage::new(withdrawn))).unwrap();
         is_withdrawn(records, &message.compute_identity()).unwrap()
     }
 

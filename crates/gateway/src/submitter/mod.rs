@@ -10,7 +10,7 @@ mod withdrawals;
 use std::{
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, MutexGuard, OnceLock,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -18,7 +18,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
-use meridel_types::{Batch, Date, Error, ErrorCode, KeyHandle, LedgerCommitment, MemberRecord, SignedBatch};
+use meridel_types::{
+    Batch, Date, Error, ErrorCode, KeyHandle, LedgerCommitment, MemberRecord, PublicKey, SignedBatch,
+};
 use tokio::{
     sync::{Notify, oneshot, watch},
     time::{Instant, sleep, timeout, timeout_at},
@@ -129,15 +131,11 @@ pub(crate) struct Submitter {
     members: Mutex<Option<(u64, Arc<[MemberRecord]>)>>,
     payment_key: watch::Sender<Arc<KeyHandle>>,
     withdrawal_keys: WithdrawalKeyStore,
-    /// No round waits for the record of a refusal, so this admits one at a time to an HSM.
-    refusal_signing: Arc<tokio::sync::Mutex<()>>,
     is_fenced: AtomicBool,
     is_halted: AtomicBool,
     has_failed_member_read: AtomicBool,
     start: Instant,
     has_completed_round: watch::Sender<bool>,
-    /// That of the first read. No earlier process has signed a history check with a later one.
-    first_ledger: OnceLock<LedgerCommitment>,
     /// `is_fenced` is unknown until it has a read.
     pub ledger_time: LedgerTime,
 }
@@ -169,8 +167,6 @@ impl Submitter {
             members: Mutex::default(),
             start: Instant::now(),
             has_completed_round: watch::Sender::new(false),
-            first_ledger: OnceLock::new(),
-            refusal_signing: Arc::default(),
             is_fenced: AtomicBool::new(false),
             is_halted: AtomicBool::new(false),
             has_failed_member_read: AtomicBool::new(false),
@@ -275,11 +271,11 @@ impl Submitter {
 
     /// Indexes the history up to a fresh read, and fails if the gateway is fenced. Every answer that says
     /// that a message has not paid and will not pay needs this first.
-    pub async fn scan_history(&self) -> Result<LedgerView, Error> {
+    pub async fn scan_history(&self) -> Result<LedgerCommitment, Error> {
         limit_read_time(async {
             let read = self.read_ledger().await?;
             ensure!(read.payment_key.is_some(), FENCE_CAUSE);
-            self.driver.journal.index_history(read.ledger).await.map(|()| read.view)
+            self.driver.journal.index_history(read.ledger).await.map(|()| read.ledger)
         })
         .await
     }
@@ -289,24 +285,19 @@ impl Submitter {
         let read = self.driver.read_ledger().await?;
         let (ledger, time_ms) = (read.ledger, read.ledger.time_ms);
         let arrival = Instant::now();
-        self.first_ledger.get_or_init(|| ledger);
         self.is_halted.store(read.halt.is_some(), Ordering::Relaxed);
         let members = self.fetch_members(read.membership.get_epoch()).await?;
         let own = members.iter().find(|record| record.member.bank == self.client.get_bank());
-        let view =
-            LedgerView { time_ms, payment_key: own.context("the bank is no member")?.member.payment_key.key };
-        let payment_key = self.update_fence(view);
-        if !self.ledger_time.has_read() {
-            self.driver.journal.record_first_read(view).await?;
-        }
+        let ledger_key = own.context("the bank is no member")?.member.payment_key.key;
+        let view = LedgerView { date: Date::from_unix_ms(time_ms), payment_key: Some(ledger_key) };
+        let payment_key = self.update_fence(ledger_key);
         let clock = self.ledger_time.record_read(time_ms, arrival);
         self.has_failed_member_read.store(false, Ordering::Relaxed);
         Ok(LedgerRead { ledger, clock, members, view, payment_key })
     }
 
-    /// Returns the payment key, if it is that of `view`.
-    fn update_fence(&self, view: LedgerView) -> Option<Arc<KeyHandle>> {
-        let ledger_key = view.payment_key;
+    /// Returns the payment key, if it is `ledger_key`.
+    fn update_fence(&self, ledger_key: PublicKey) -> Option<Arc<KeyHandle>> {
         if ledger_key != self.payment_key.borrow().get_public_key() {
             // The operator may have installed the new key.
             match read_payment_key(&self.client, &self.client_config_path) {
@@ -336,8 +327,9 @@ impl Submitter {
     }
 
     async fn run_rounds(self: Arc<Self>) {
+        let mut recorded_view = None;
         loop {
-            match self.run_round().await {
+            match self.run_round(&mut recorded_view).await {
                 Ok(ledger_time_ms) => self.wait_for_work(ledger_time_ms).await,
                 Err(error) => {
                     let reason = format!("{error:#}");
@@ -395,11 +387,15 @@ impl Submitter {
         Ok(())
     }
 
-    /// Returns the ledger time of the round.
-    async fn run_round(self: &Arc<Self>) -> Result<u64> {
+    /// Returns the ledger time of the round. `recorded_view` saves most rounds a call of the journal.
+    async fn run_round(self: &Arc<Self>, recorded_view: &mut Option<LedgerView>) -> Result<u64> {
         // The read is fresh only for the payments that were accepted before it.
         let start = Instant::now();
-        let LedgerRead { ledger, clock, payment_key, .. } = self.read_ledger().await?;
+        let LedgerRead { ledger, clock, payment_key, view, .. } = self.read_ledger().await?;
+        if *recorded_view != Some(view) {
+            self.driver.journal.record_view(view).await?;
+            *recorded_view = Some(view);
+        }
         if let Ok(clock) = clock {
             self.store_expiries(clock).await?;
         }
@@ -484,12 +480,12 @@ impl Submitter {
                         let Some(own) = self.lock_queue().start_submission(sequence) else { continue };
                         conditions = own;
                     }
+                    (Verdict::Refuse(_), _) => self.lock_queue().start_refusal(sequence),
                     _ => self.lock_queue().start_resolution(sequence),
                 }
                 let (turn_end_sender, turn_end) = oneshot::channel();
                 let is_awaited = matches!(verdict, Verdict::Wait(Delay::NoKey { .. }));
-                let lock = (is_external && !is_awaited).then(|| Arc::clone(&self.refusal_signing));
-                let turn = SigningTurn { payment_key: Arc::clone(payment_key), lock, _end: turn_end_sender };
+                let turn = SigningTurn { payment_key: Arc::clone(payment_key), _end: turn_end_sender };
                 let (submitter, counts) = (Arc::clone(self), (sequence, candidate.failure_count));
                 tokio::spawn(async move {
                     match submitter.run_attempt(&attempt, verdict, turn, conditions, counts).await {
@@ -527,7 +523,7 @@ impl Submitter {
                 Some(()) = async { cancellation?.await.ok() } => Err(CancellationError.into()),
             }
         };
-        let error = match self.driver.complete_attempt(attempt, verdict, sign, send).await {
+        let error = match self.driver.complete_attempt(attempt, verdict, sign, send, self).await {
             Ok(result) => return result,
             Err(error) => error,
         };
@@ -560,27 +556,18 @@ impl Submitter {
 /// One use of the payment key. Dropping it tells the round that the key is free.
 struct SigningTurn {
     payment_key: Arc<KeyHandle>,
-    lock: Option<Arc<tokio::sync::Mutex<()>>>,
     _end: oneshot::Sender<()>,
 }
 
 impl SigningTurn {
+    /// An HSM can block for seconds, which must not stall the runtime's threads.
     async fn sign_batch(self, batch: Batch) -> Result<SignedBatch> {
-        let _guard = match &self.lock {
-            Some(lock) => Some(lock.lock().await),
-            None => None,
-        };
-        sign_batch(&self.payment_key, batch).await
+        Ok(match &*self.payment_key {
+            KeyHandle::Memory(key) => batch.sign(key),
+            KeyHandle::External(_) => {
+                let payment_key = Arc::clone(&self.payment_key);
+                tokio::task::spawn_blocking(move || batch.try_sign(&payment_key)).await??
+            }
+        })
     }
-}
-
-/// An HSM can block for seconds, which must not stall the runtime's threads.
-async fn sign_batch(payment_key: &Arc<KeyHandle>, batch: Batch) -> Result<SignedBatch> {
-    Ok(match &**payment_key {
-        KeyHandle::Memory(key) => batch.sign(key),
-        KeyHandle::External(_) => {
-            let payment_key = Arc::clone(payment_key);
-            tokio::task::spawn_blocking(move || batch.try_sign(&payment_key)).await??
-        }
-    })
 }

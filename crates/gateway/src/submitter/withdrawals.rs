@@ -7,15 +7,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meridel_types::{Batch, Date, Error, KeyHandle, SecretKey, Signature, SignedBatch};
+use meridel_types::{Batch, Date, Error, KeyHandle, LedgerCommitment, Receipt, SecretKey, encode};
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
 
-use super::{READ_TIMEOUT, Submitter, withdrawal_key::WithdrawalKey};
+use super::{READ_TIMEOUT, Submitter, limit_read_time, withdrawal_key::WithdrawalKey};
 use crate::{
-    journal::{LedgerView, StoredPayment, Withdrawal, encode_withdrawal},
+    cancellation::{Record, RecordSender},
+    journal::{StoredPayment, Verdict, Withdrawal, WithdrawnMessage},
     message::Payment,
     result::{PaymentResult, Refusal},
 };
@@ -32,7 +33,36 @@ const MIN_VALIDITY_MS: u64 = 60_000;
 /// Counts as the size after the entry, and so revokes every earlier signature. Every JSON parser reads it exactly.
 const MAX_LEDGER_SIZE: u64 = 1 << 52;
 
+impl RecordSender for Submitter {
+    /// Signs without the HSM.
+    async fn send_record(&self, mut batch: Batch) -> Result<Receipt> {
+        ensure!(!self.is_halted.load(Ordering::Relaxed), "the ledger is halted");
+        let payment_key = Arc::clone(&self.payment_key.borrow());
+        let secret = match &*payment_key {
+            KeyHandle::Memory(secret) => SecretKey::clone(secret),
+            KeyHandle::External(_) => {
+                let WithdrawalKey { secret, delegation } =
+                    self.withdrawal_keys.obtain_key(&payment_key, batch.date).await?;
+                batch.withdrawal.as_mut().expect("a record has a withdrawal").delegation =
+                    Some(Box::new(delegation));
+                secret
+            }
+        };
+        Ok(self.client.submit_batch(&batch.sign(&secret)).await?)
+    }
+}
+
 impl Submitter {
+    /// Returns once no signature of a replaced journal can contradict a refusal of `payment`.
+    pub async fn revoke_lost_signatures(&self, payment: &Arc<Payment>) -> Result<(), Error> {
+        let time_ms = self.ledger_time.estimate_time_ms();
+        if self.driver.journal.find_missing_record(Arc::clone(payment), false, time_ms).await?.is_none() {
+            return Ok(());
+        }
+        let ledger = self.scan_history().await?;
+        limit_read_time(self.driver.record_refusal(payment, false, ledger.time_ms, self)).await
+    }
+
     /// Keeps the payment from being signed, and returns the state of its withdrawal.
     pub async fn request_withdrawal(
         self: &Arc<Self>,
@@ -61,110 +91,71 @@ impl Submitter {
         self.driver.journal.withdraw_payment(batch_id, sequence, ledger_time_ms, update_queue).await
     }
 
-    /// Confirms a requested or repeated withdrawal. `view` must be from a [`Self::scan_history`] after the request.
+    /// Confirms a requested or repeated withdrawal. `ledger` must be from a [`Self::scan_history`] after the request.
     async fn confirm_withdrawal(
         self: &Arc<Self>,
         sequence: u64,
         payment: &Arc<Payment>,
-        view: LedgerView,
+        ledger: LedgerCommitment,
     ) -> Result<()> {
-        let batch_id = payment.batch.batch_id.clone();
-        if let Some(position) = self.driver.journal.search_pruned_copy(payment).await? {
+        let journal = &self.driver.journal;
+        if let Some(Verdict::Retry { position }) = journal.search_pruned_use(payment, ledger).await? {
             let result = PaymentResult::Ordered(self.client.get_committed_receipt(position).await?);
-            self.driver
-                .journal
-                .record_result(Some(sequence), Arc::clone(payment), result.clone(), view.time_ms)
+            journal
+                .record_result(Some(sequence), Arc::clone(payment), result.clone(), ledger.time_ms)
                 .await?;
             self.finish_payment(sequence, payment, result);
             return Ok(());
         }
-        // This id stops a library's copy. It is looked up first, so that a concurrent confirmation adds no second entry.
-        let withdrawal_id =
-            SignedBatch::new(payment.batch.clone(), Signature([0; 64])).compute_withdrawal_id();
-        let is_taken = self.driver.journal.has_batch_id(withdrawal_id.clone()).await?;
-        let first_id = (!is_taken).then_some((withdrawal_id, payment.batch.date));
-        let due_ms = match self.request_withdrawal(batch_id, Some(sequence)).await? {
+        let due_ms = match self.request_withdrawal(payment.batch.batch_id.clone(), Some(sequence)).await? {
             Withdrawal::Requested(_) => {
-                if let Some(record) = self.driver.build_refusal_record(payment, 0, view.time_ms).await? {
-                    // The withdrawals of other payments would make a history check stale.
-                    self.publish_record(Batch { history_check: None, ..record }).await?;
-                }
                 payment.window.get_earliest_ms().saturating_sub(MAX_ZONE_DIFFERENCE_MS)
             }
-            Withdrawal::Withdrawn(_) if self.may_have_lost_signature(Some(view)).await? => u64::MAX,
+            Withdrawal::Withdrawn(_) if self.has_unrevoked_signatures(ledger.time_ms).await? => u64::MAX,
             _ => return Ok(()),
         };
-        self.publish_withdrawal(encode_withdrawal(payment), first_id, due_ms, view).await
+        self.publish_withdrawal(&WithdrawnMessage::new(payment), due_ms, ledger.time_ms).await
     }
 
     /// Whether a batch from before this process can still settle without an entry in the index. It may be the
-    /// correction of a withdrawn payment, which a rollback has lost. The history must be indexed up to `view`.
-    pub async fn may_have_lost_signature(&self, view: Option<LedgerView>) -> Result<bool, Error> {
-        let Some(first) = self.first_ledger.get() else { return Ok(true) };
-        Ok(view.is_none_or(|view| Date::from_unix_ms(view.time_ms) == Date::from_unix_ms(first.time_ms))
+    /// correction of a withdrawn payment, which a rollback has lost. `time_ms` is from [`Self::scan_history`].
+    pub async fn has_unrevoked_signatures(&self, time_ms: u64) -> Result<bool, Error> {
+        let Some(first) = self.driver.journal.get_first_ledger() else { return Ok(true) };
+        Ok(Date::from_unix_ms(time_ms) == Date::from_unix_ms(first.time_ms)
             && !self.driver.journal.has_revoked_signatures(first.size).await?)
     }
 
-    /// Nodes would keep a record for the whole halt, in which the journal may be replaced.
-    fn check_halt(&self) -> Result<()> {
-        ensure!(!self.is_halted.load(Ordering::Relaxed), "the ledger is halted");
-        Ok(())
-    }
-
     /// Returns once the history is indexed up to the entry with `message`. No journal signs the payment before `due_ms`.
-    /// `first_id` has the entry's id and the payment's date, unless an earlier entry has that id.
-    async fn publish_withdrawal(
-        &self,
-        message: Vec<u8>,
-        first_id: Option<(String, Date)>,
-        due_ms: u64,
-        view: LedgerView,
-    ) -> Result<()> {
-        self.check_halt()?;
+    async fn publish_withdrawal(&self, message: &WithdrawnMessage, due_ms: u64, time_ms: u64) -> Result<()> {
         // Revoking every signature makes the payments in flight start again, so that is left to a due payment.
-        let (min_ledger_size, expires_at_ms) = if due_ms > view.time_ms + MIN_VALIDITY_MS {
-            (self.first_ledger.get().expect("`view` is from a read").size + 1, due_ms - 1)
+        let (min_ledger_size, expires_at_ms) = if due_ms > time_ms + MIN_VALIDITY_MS {
+            (self.driver.compute_revoking_size()?, Some(due_ms - 1))
         } else {
             // A series of such entries would otherwise make every attempt of a payment stale.
-            while self.lock_queue().is_repeating_stale_check() {
+            while self.lock_queue().is_repeating_stale_check() && !self.is_halted.load(Ordering::Relaxed) {
                 sleep(STALE_POLL_INTERVAL).await;
             }
-            (MAX_LEDGER_SIZE, u64::MAX)
+            (MAX_LEDGER_SIZE, None)
         };
-        let mut batch = self.driver.build_withdrawal(message, min_ledger_size, view.time_ms);
-        if let Some((batch_id, date)) = first_id {
-            // The ledger remembers the id by this date, which it accepts up to tomorrow.
-            (batch.batch_id, batch.date) =
-                (batch_id, date.clamp(batch.date, Date(batch.date.0.saturating_add(1))));
-        }
-        self.publish_record(Batch { expires_at_ms: expires_at_ms.min(batch.expires_at_ms), ..batch }).await
-    }
-
-    /// Signs a batch with a `withdrawal` without the HSM, and returns once the history is indexed up to its entry.
-    async fn publish_record(&self, mut batch: Batch) -> Result<()> {
-        self.check_halt()?;
-        let payment_key = Arc::clone(&self.payment_key.borrow());
-        let secret = match &*payment_key {
-            KeyHandle::Memory(secret) => SecretKey::clone(secret),
-            KeyHandle::External(_) => {
-                let WithdrawalKey { secret, delegation } =
-                    self.withdrawal_keys.obtain_key(&payment_key, batch.date).await?;
-                batch.withdrawal.as_mut().expect("a record has a withdrawal").delegation =
-                    Some(Box::new(delegation));
-                secret
-            }
+        let record = Record {
+            withdrawal: meridel_types::Withdrawal {
+                min_ledger_size,
+                message: encode(message),
+                delegation: None,
+            },
+            cancelled_batch: Some(message.to_cancelled_batch(self.client.get_bank())),
+            expires_at_ms,
         };
-        let receipt = self.client.submit_batch(&batch.sign(&secret)).await?;
-        self.driver.journal.index_history(receipt.certificate.header.ledger).await
+        self.driver.publish_record(record, time_ms, self).await
     }
 
     /// Like [`Self::confirm_withdrawal`], within the time for which a request waits.
     pub async fn confirm_withdrawal_with_timeout(
         self: &Arc<Self>,
         stored: &StoredPayment,
-        view: LedgerView,
+        ledger: LedgerCommitment,
     ) -> Result<()> {
-        let confirm = self.confirm_withdrawal(stored.sequence, &stored.payment, view);
+        let confirm = self.confirm_withdrawal(stored.sequence, &stored.payment, ledger);
         let result = timeout(READ_TIMEOUT, confirm).await.ok();
         result.with_context(|| format!("the ledger has not recorded it within {READ_TIMEOUT:?}"))?
     }
@@ -205,17 +196,23 @@ impl Submitter {
         if requests.is_empty() && messages.is_empty() {
             return Ok(());
         }
-        let view = self.scan_history().await?;
+        let ledger = self.scan_history().await?;
         for chunk in requests.chunks(MAX_CONCURRENT_COUNT) {
-            let tasks = JoinSet::from_iter(chunk.iter().cloned().map(|request| {
-                let submitter = Arc::clone(self);
-                async move { submitter.confirm_withdrawal(request.sequence, &request.payment, view).await }
-            }));
+            let tasks =
+                JoinSet::from_iter(
+                    chunk.iter().cloned().map(|request| {
+                        let submitter = Arc::clone(self);
+                        async move {
+                            submitter.confirm_withdrawal(request.sequence, &request.payment, ledger).await
+                        }
+                    }),
+                );
             tasks.join_all().await.into_iter().collect::<Result<()>>()?;
             self.finish_scanned_withdrawals().await?;
         }
         for message in messages {
-            self.publish_withdrawal(message, None, u64::MAX, view).await?;
+            self.publish_withdrawal(&message, u64::MAX, ledger.time_ms).await?;
+            self.driver.journal.mark_published(&message).await?;
         }
         Ok(())
     }

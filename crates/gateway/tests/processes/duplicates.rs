@@ -80,7 +80,7 @@ fn transaction_id_settles_once_with_and_without_a_uetr() {
 
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
-    gateway.post_xml("", &build_with_uetr("j", 3, 3)).assert_names_settled(&["DU03"], 2);
+    gateway.post_xml("", &build_with_uetr("j", 3, 3)).assert_names_settled(&["DU03"], 3);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 500);
 }
 

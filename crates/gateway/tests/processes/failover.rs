@@ -301,6 +301,8 @@ fn suspended_payment_refuses_no_correction_that_may_have_been_signed() {
     let restored = start_second_site(&cluster, None);
     let post =
         |message_id, day_count| restored.post_xml("", &build_dated(message_id, 1, 900, day_count)).status;
+    cluster.start_halt();
     assert_eq!([post("rent", 0), post("other", 0), post("rent", 2)], [503, 503, 409]);
+    cluster.end_halt();
     assert_eq!([restored.withdraw_payment("rent").status, post("rent", 0)], [200; 2]);
 }

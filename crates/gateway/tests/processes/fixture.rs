@@ -13,7 +13,7 @@ use meridel_client::{Client, get_unix_ms};
 use meridel_devnet::{Devnet, DevnetOptions, ShiftedClock};
 use meridel_gateway::journal::Journal;
 use meridel_types::{
-    Approval, BankId, Batch, DAY_MS, Date, MOTION_VERSION, Motion, MotionAction, Nonce, Receipt,
+    Approval, BankId, Batch, DAY_MS, Date, ErrorCode, MOTION_VERSION, Motion, MotionAction, Nonce, Receipt,
     SignedMotion, Transfer, Uetr, testing::get_euro,
 };
 use serde_json::{Value, json};
@@ -63,7 +63,7 @@ impl Cluster {
         let mut cluster = Self::create();
         cluster.clock = Some(ShiftedClock::build(cluster.directory.path()).unwrap());
         let noon_ms = get_date().get_start_ms() + DAY_MS / 2;
-        cluster.advance_clock((noon_ms as i64 - get_unix_ms() as i64) / 1000);
+        cluster.advance_clock((noon_ms / 1000) as i64 - (get_unix_ms() / 1000) as i64);
         cluster
     }
 
@@ -87,6 +87,21 @@ impl Cluster {
     pub fn submit_batch(&self, batch: Batch) -> Receipt {
         let (client, runtime) = (self.open_client(0), tokio::runtime::Runtime::new().unwrap());
         runtime.block_on(client.submit_batch(&client.sign_batch(batch).unwrap())).unwrap()
+    }
+
+    /// Returns the code with which the ledger refuses a library's `batch`, or `None` if it is ordered.
+    pub fn find_refusal_code(&self, batch: Batch) -> Option<ErrorCode> {
+        let (client, runtime) = (self.open_client(0), tokio::runtime::Runtime::new().unwrap());
+        let error = runtime.block_on(client.submit_batch(&client.sign_batch(batch).unwrap())).err()?;
+        Some(error.get_code().unwrap_or_else(|| panic!("{error}")))
+    }
+
+    pub fn get_ledger_size(&self) -> u64 {
+        tokio::runtime::Runtime::new()
+            .unwrap()
+            .block_on(self.open_client(0).get_status())
+            .unwrap()
+            .ledger_size
     }
 
     pub fn pass_motion(&self, action: MotionAction) {

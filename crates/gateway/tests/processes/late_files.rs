@@ -11,28 +11,27 @@ fn build_late_json(batch_id: &str) -> Value {
     payment
 }
 
-/// The attempts to record the refusals fail, so each payment has a retry delay of its own at the reset.
+/// Every clock is ahead, and the ledger records the refusal only after the reset. Later payments may have
+/// settled meanwhile, so the payment must not.
 #[apply(register_test!)]
-fn late_payments_that_a_reset_reopens_keep_their_order() {
+fn refusal_that_the_ledger_has_not_recorded_outlasts_a_restart_and_a_reset() {
     let mut cluster = Cluster::start_at_noon();
     cluster.advance_clock(10 * DAY_S);
     cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 0 });
-    let gateway = cluster.start_gateway(0);
+    let (gateway, late) = (cluster.start_gateway(0), build_json("late", &[(0, 1)]));
+    assert_eq!(gateway.post_json("wait_ms=0", &late).status, 202);
+    wait_until(|| gateway.get_path("/v1/payments/late").text.contains("allowance"));
+    drop(gateway);
     cluster.advance_clock(-10 * DAY_S);
-    let count_failures = || gateway.read_log().matches("the payment is still pending").count();
-    assert_eq!(gateway.post_json("wait_ms=0", &build_json("first", &[(0, 1)])).status, 202);
-    wait_until(|| count_failures() >= 5);
-    assert_eq!(gateway.post_json("wait_ms=0", &build_json("second", &[(0, 1)])).status, 202);
-    wait_until(|| gateway.get_path("/v1/payments/second").text.contains("allowance"));
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("next", &[(0, 10)])).status, 202);
     cluster.reset_time(&gateway);
     cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 20 });
-    gateway.wait_for_empty_backlog();
-    let positions = ["first", "second"].map(|batch_id| {
-        let report = gateway.get_path(&format!("/v1/payments/{batch_id}")).to_json();
-        assert_eq!(report["status"], "settled");
-        report["position"].as_u64().unwrap()
-    });
-    assert!(positions.is_sorted(), "{positions:?}");
+    assert_eq!(gateway.get_path("/v1/payments/late?wait_ms=90000").to_error(), (422, "expired".into()));
+    gateway.wait_for_position("next");
+    assert_eq!(cluster.find_refusal_code(cluster.build_batch("late", &[(0, 1)])), Some(ErrorCode::Cancelled));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10);
+    assert_eq!(gateway.post_json("", &late).to_json()["status"], "settled");
 }
 
 #[apply(register_test!)]
@@ -43,10 +42,7 @@ fn withdrawal_under_a_wrong_ledger_time_stops_a_library_copy_after_the_reset() {
     assert_eq!(gateway.post_json("wait_ms=0", &build_json("late", &[(0, 1)])).status, 202);
     assert_eq!(gateway.confirm_withdrawal("late"), 200);
     cluster.reset_time(&gateway);
-    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
-    let copy = client.sign_batch(cluster.build_batch("late", &[(0, 1)])).unwrap();
-    let result = runtime.block_on(client.submit_batch(&copy)).map(|receipt| receipt.position);
-    assert_eq!(result.map_err(|error| error.get_code()), Err(Some(ErrorCode::OutsideDateWindow)));
+    assert_eq!(cluster.find_refusal_code(cluster.build_batch("late", &[(0, 1)])), Some(ErrorCode::Cancelled));
     let correction = build_json("late", &[(0, 10)]);
     assert_eq!(gateway.post_json("", &correction).to_json()["status"], "settled");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10);
@@ -66,12 +62,14 @@ fn recorded_refusal_is_repeated_in_a_halt() {
     assert_eq!(gateway.post_json("wait_ms=1000", &other_date).status, 202);
 }
 
-/// A reset could still make the late file settle, so it keeps its id until it has a result.
+/// A reset could still make a library's copy of the late file settle, so it keeps its id until it has a result.
 #[apply(register_test!)]
 fn correction_of_a_pending_late_file_is_paid_once_that_is_refused() {
     let cluster = Cluster::start_at_noon();
-    cluster.start_halt();
     let (gateway, correction) = (cluster.start_gateway(0), build_json("late", &[(0, 1)]));
+    // A new journal could refuse nothing in the halt before its first record.
+    assert_eq!(gateway.post_json("", &build_late_json("first")).status, 422);
+    cluster.start_halt();
     assert_eq!(gateway.post_json("wait_ms=0", &build_late_json("late")).status, 202);
     wait_until(|| gateway.get_path("/healthz").status == 200);
     let answer = gateway.post_json("", &correction);

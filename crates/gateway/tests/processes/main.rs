@@ -18,6 +18,7 @@ mod fixture;
 mod held_payments;
 mod history;
 mod late_files;
+mod lost_signatures;
 mod openapi;
 mod operations;
 mod ordering;

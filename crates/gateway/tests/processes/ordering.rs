@@ -128,7 +128,7 @@ fn retry_through_a_library_releases_no_later_payment() {
     cluster.start_halt();
     let gateway = cluster.start_gateway(0);
     // The late message is checked after the others are signed.
-    assert_eq!(gateway.post_xml("", &build_dated("late", 1, 1, -1)).status, 422);
+    assert_eq!(gateway.post_xml("", &build_dated("late", 1, 1, -2)).status, 422);
     cluster.end_halt();
     gateway.wait_for_empty_backlog();
     let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
@@ -160,7 +160,7 @@ fn payments_keep_their_order_around_retries_through_a_library() {
             202
         );
     }
-    assert_eq!(gateway.post_xml("", &build_dated("late", 1, 1, -1)).status, 422);
+    assert_eq!(gateway.post_xml("", &build_dated("late", 1, 1, -2)).status, 422);
     let (retried, others): (Vec<_>, Vec<_>) = numbers.partition(|number| number % 10 == 4);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     for number in retried {

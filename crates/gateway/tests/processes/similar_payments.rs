@@ -75,17 +75,17 @@ fn refuse_in_new_journal(is_similar_held: bool) {
     let gateway = cluster.start_gateway(0);
     assert_eq!(post_row(&gateway, "batch_id=first&wait_ms=90000", 0, "1", "A").status, 200);
     hold_similar(&gateway);
-    assert_refused(&gateway, "second", 1);
+    assert_refused(&gateway, "second", 2);
     drop(gateway);
     let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
-    let history_check = Some(HistoryCheck { ledger_size: 1, date: get_date() });
+    let history_check = Some(HistoryCheck { ledger_size: 2, date: get_date() });
     let lost =
         client.sign_batch(Batch { history_check, ..cluster.build_batch("lost", &[(0, 100)]) }).unwrap();
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
     hold_similar(&gateway);
     // One revocation serves every later refusal.
-    ["lost", "third"].into_iter().for_each(|batch_id| assert_refused(&gateway, batch_id, 2));
+    ["lost", "third"].into_iter().for_each(|batch_id| assert_refused(&gateway, batch_id, 3));
     let result = runtime.block_on(client.submit_batch(&lost)).map(|receipt| receipt.position);
     assert_eq!(result.map_err(|error| error.get_code()), Err(Some(ErrorCode::StaleHistoryCheck)));
     assert_eq!(

@@ -329,7 +329,7 @@ fn a_batch_refused_under_wrong_clocks_does_not_settle_after_the_reset() {
     let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
     let copy = client.sign_batch(cluster.build_batch("late", &[(0, 1)])).unwrap();
     let error = runtime.block_on(client.submit_batch(&copy)).unwrap_err();
-    assert_eq!(error.get_code(), Some(meridel_types::ErrorCode::OutsideDateWindow));
+    assert_eq!(error.get_code(), Some(meridel_types::ErrorCode::Cancelled));
     cluster.submit_batch(cluster.build_batch("other", &[(0, 10)]));
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10);
     assert_eq!(gateway.post_json("", &payment).to_json()["status"], "settled");
@@ -374,4 +374,29 @@ fn ledger_time_that_is_ahead_neither_pays_nor_rejects_a_held_payment() {
         cluster.advance_clock(DAY_S);
         assert_eq!(wait_for_code(&cluster.start_gateway(0), 2), "ACSC");
     }
+}
+
+/// The gateway's clock is ahead too, so it stores an expiry by the wrong time.
+#[apply(register_test!)]
+fn reset_of_ledger_time_extends_no_expiry() {
+    let mut cluster = Cluster::start_at_noon();
+    cluster.advance_clock(3 * DAY_S);
+    cluster.start_halt();
+    let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}expires_in_s = 600")).unwrap();
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(1, "")).status, 202);
+    // A late message is checked after the earlier one is signed.
+    let wait_for_round = |number| {
+        assert_eq!(
+            gateway.post_xml("", &build_limited(number, &format_value_date(-1))).list_codes(),
+            ["DT05"]
+        );
+    };
+    wait_for_round(2);
+    cluster.advance_clock(-3 * DAY_S);
+    cluster.reset_time(&gateway);
+    wait_for_round(3);
+    drop(gateway);
+    cluster.advance_clock(2 * DAY_S);
+    cluster.end_halt();
+    assert_eq!(wait_for_code(&cluster.start_gateway(0), 1), "TM01");
 }

@@ -1,8 +1,7 @@
 //! A withdrawn payment stays withdrawn, and a withdrawal is confirmed only if the payment cannot settle.
 
-use meridel_client::ClientError;
 use meridel_gateway::journal::Journal;
-use meridel_types::Batch;
+use meridel_types::{Batch, ErrorCode};
 
 use crate::{fixture::*, held_payments::wait_for_codes};
 
@@ -285,35 +284,76 @@ fn withdraw_dated_payment(cluster: &Cluster, day_count: i16) -> Batch {
     Batch { date, not_before_ms, expires_at_ms: u64::MAX, ..cluster.build_batch("42", &[(0, 100)]) }
 }
 
-fn find_submission_error(cluster: &Cluster, batch: Batch) -> Option<ClientError> {
-    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
-    runtime.block_on(client.submit_batch(&client.sign_batch(batch).unwrap())).err()
-}
-
 #[apply(register_test!)]
 fn withdrawal_stops_a_library_copy_but_no_correction() {
-    let mut cluster = Cluster::start_at_noon();
-    let mut copy = withdraw_dated_payment(&cluster, 1);
-    // The first and the last day on which the copy could settle.
-    for day_count in [1, 5] {
-        cluster.advance_clock(day_count * DAY_S);
-        let error = find_submission_error(&cluster, copy.clone()).expect("the copy was ordered");
-        assert!(error.to_string().contains("withdrawn"), "{error}");
+    for hold_days in [1, 7, 366] {
+        let mut cluster = Cluster::start_at_noon();
+        let mut copy = withdraw_dated_payment(&cluster, hold_days);
+        // The first and the last day on which the copy could settle.
+        for (day_count, date_offsets) in [(hold_days, [-5, 0, 1]), (5, [0, 5, 6])] {
+            cluster.advance_clock(i64::from(day_count) * DAY_S);
+            for (batch_id, offset) in std::iter::zip(["42", "042", "42.0"], date_offsets) {
+                let batch = Batch {
+                    batch_id: batch_id.into(),
+                    date: get_later_date(hold_days + offset),
+                    ..copy.clone()
+                };
+                assert_eq!(
+                    cluster.find_refusal_code(batch),
+                    Some(ErrorCode::Cancelled),
+                    "{hold_days} {offset}"
+                );
+            }
+        }
+        let next_week = Batch { date: get_later_date(hold_days + 7), ..copy.clone() };
+        copy.transfers[0].amount = 7;
+        cluster.submit_batch(copy);
+        cluster.advance_clock(2 * DAY_S);
+        cluster.submit_batch(next_week);
+        assert_eq!(cluster.start_gateway(0).get_euro_balance(), OPENING_BALANCE - 107);
     }
-    copy.transfers[0].amount = 7;
-    cluster.submit_batch(copy);
-    assert_eq!(cluster.start_gateway(0).get_euro_balance(), OPENING_BALANCE - 7);
 }
 
+/// Release 0.4.0 has confirmed one withdrawal with an entry that has no cancellation, and has another in flight.
 #[apply(register_test!)]
-fn known_issue_a_library_copy_with_a_distant_date_settles_after_a_withdrawal() {
+fn conversion_cancels_the_copies_of_withdrawals_of_0_4_0() {
     let mut cluster = Cluster::start_at_noon();
-    let copy = withdraw_dated_payment(&cluster, 7);
-    cluster.advance_clock(7 * DAY_S);
-    let error = find_submission_error(&cluster, copy);
+    cluster.devnet.stop_all().unwrap();
+    cluster.copy_node_data("", "before");
+    cluster.start_nodes();
+    let confirmed = withdraw_dated_payment(&cluster, 30);
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let entry = runtime.block_on(client.get_committed_receipt(0)).unwrap().entry;
+    cluster.devnet.stop_all().unwrap();
+    cluster.copy_node_data("before", "");
+    cluster.delete_journal();
+    cluster.start_nodes();
+    let withdrawal = entry.as_batch().unwrap().withdrawal.clone();
+    cluster.submit_batch(Batch { withdrawal, ..cluster.build_batch("W/1", &[]) });
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("", &build_dated("requested", 1, 1, 30)).status, 202);
+    cluster.start_halt();
+    assert_eq!(gateway.withdraw_payment("requested").status, 503);
+    drop(gateway);
+    cluster.end_halt();
+    rusqlite::Connection::open(cluster.get_journal_path(0))
+        .unwrap()
+        .pragma_update(None, "user_version", 4)
+        .unwrap();
+
+    let (ledger_size, gateway) = (cluster.get_ledger_size(), cluster.start_gateway(0));
+    assert_eq!(wait_for_codes(&gateway, "requested"), "DS02");
+    wait_until(|| cluster.get_ledger_size() == ledger_size + 2);
+    drop(gateway);
+    cluster.advance_clock(30 * DAY_S);
+    let mut requested = Batch {
+        date: confirmed.date,
+        expires_at_ms: u64::MAX,
+        ..cluster.build_batch("requested", &[(1, 100)])
+    };
+    requested.transfers[0].reference = Some("E&1".into());
     assert_eq!(
-        cluster.start_gateway(0).get_euro_balance(),
-        OPENING_BALANCE - 100,
-        "the known issue is fixed: {error:?}"
+        [confirmed, requested].map(|copy| cluster.find_refusal_code(copy)),
+        [Some(ErrorCode::Cancelled); 2]
     );
 }

@@ -67,7 +67,9 @@ fn files_settle_as_written_or_are_refused() {
 
     let (entries, balance) = bank.read_history();
     let references = entries.iter().filter_map(|entry| match &entry.body {
-        EntryBody::Batch { batch, .. } => Some(batch.transfers[0].reference.as_deref().unwrap_or_default()),
+        EntryBody::Batch { batch, .. } => {
+            Some(batch.transfers.first()?.reference.as_deref().unwrap_or_default())
+        }
         _ => None,
     });
     assert_eq!(

@@ -46,8 +46,9 @@ fn submit_respects_the_identifiers_of_a_held_payment() {
     ] {
         assert_eq!(send(SUBMIT, &build_message(batch_id, payment)), expected, "{batch_id}: {payment:?}");
     }
+    // Position 0 is the revocation before the first refusal.
     let allowed = Message { allows_similar: true, ..build_message("similar", &similar) };
-    assert_eq!(send(SUBMIT, &allowed), Answer::Settled { position: 0, transfer_index: 0 });
+    assert_eq!(send(SUBMIT, &allowed), Answer::Settled { position: 1, transfer_index: 0 });
     // A retry without the declaration must not make the held payment a possible duplicate.
     let retry = bank.send_message(
         Sender::Gateway,
@@ -55,13 +56,13 @@ fn submit_respects_the_identifiers_of_a_held_payment() {
         &build_message("similar", &similar),
         SendOptions::default(),
     );
-    assert_eq!(retry, [Answer::Settled { position: 0, transfer_index: 0 }]);
+    assert_eq!(retry, [Answer::Settled { position: 1, transfer_index: 0 }]);
 
     drop(gateway);
     bank.advance_clock(86_400);
     let gateway = bank.start_gateway(0).unwrap();
     let report = get_report(&gateway.url, &message, 60);
-    assert_eq!(report, Ok(vec![Answer::Settled { position: 1, transfer_index: 0 }]));
+    assert_eq!(report, Ok(vec![Answer::Settled { position: 2, transfer_index: 0 }]));
     assert_eq!(bank.read_history().1, OPENING_BALANCE - 2 * held.amount as i64);
 }
 
@@ -251,6 +252,8 @@ fn file_that_submit_refuses_as_late_in_a_halt_leaves_its_id_free() {
         let time = format!("12:{:02}:{:02}Z", deadline_s / 60, deadline_s % 60);
         submit_message(&bank, &build_timed_message(&bank, "RjctTm", &time))
     };
+    // A new journal's first refusal needs an entry, so it comes before the halt.
+    assert_eq!(submit(0), Answer::Rejected("TM01".into()));
     pass_motion(&bank, "exclude");
     let deadline_s = (bank.clock.get_unix_ms() - START_MS) / 1000 + 20;
     assert_eq!(submit(deadline_s), Answer::Pending);
@@ -291,7 +294,10 @@ fn submit_refuses_no_correction_that_a_restored_journal_may_have_signed() {
     accept_without_sending(&bank, std::slice::from_ref(&suspended));
     restore_new_backup(&bank);
     bank.advance_clock(86_400);
+    pass_motion(&bank, "exclude");
     assert_eq!(submit_message(&bank, &correction), Answer::Pending);
+    pass_motion(&bank, "withdraw-exclusion");
+    assert_eq!(submit_message(&bank, &correction), Answer::Rejected("DU01".into()));
 }
 
 #[test]

@@ -1,0 +1,120 @@
+//! The entries that make a refusal or a withdrawal final: batches without transfers, which cancel the copies of
+//! client libraries and revoke the signatures of journals.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use meridel_client::Client;
+use meridel_types::{
+    Batch, Cancellation, CancelledBatch, Date, Hash, MAX_CANCELLATION_DAYS, Receipt, Withdrawal,
+    format_withdrawal_id,
+};
+
+use crate::{
+    driver::{Driver, HaltError},
+    journal::MissingRecord,
+    message::Payment,
+};
+
+/// Signs a batch without transfers, and returns its receipt. It sends nothing in a halt, since the nodes would
+/// keep the batch for the whole halt, in which the journal may be replaced.
+pub trait RecordSender: Sync {
+    fn send_record(&self, batch: Batch) -> impl Future<Output = Result<Receipt>> + Send;
+}
+
+impl RecordSender for Client {
+    async fn send_record(&self, batch: Batch) -> Result<Receipt> {
+        match self.get_status().await?.halt {
+            Some(halt) => Err(HaltError(halt).into()),
+            None => Ok(self.submit_batch(&self.sign_batch(batch)?).await?),
+        }
+    }
+}
+
+pub(crate) struct Record {
+    pub withdrawal: Withdrawal,
+    pub cancelled_batch: Option<CancelledBatch>,
+    /// An earlier expiry than the end of its date window.
+    pub expires_at_ms: Option<u64>,
+}
+
+impl Record {
+    /// The id covers every field but the delegation, so a repetition on the same day gets the first receipt.
+    fn into_batch(self, client: &Client, date: Date) -> Batch {
+        let Self { withdrawal, cancelled_batch, expires_at_ms } = self;
+        let batch = client.build_batch("", date, false, Vec::new());
+        let expires_at_ms = expires_at_ms.unwrap_or(u64::MAX).min(batch.get_window_ms().end);
+        // Only a payment with a mistyped date, which no check has refused yet, exceeds the ledger's limit.
+        let max_date = Date(date.0.saturating_add(MAX_CANCELLATION_DAYS));
+        let Some(cancelled_batch) = cancelled_batch.filter(|batch| batch.last_date <= max_date) else {
+            let digest = Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date));
+            return Batch {
+                batch_id: format_withdrawal_id(digest),
+                withdrawal: Some(withdrawal),
+                expires_at_ms,
+                ..batch
+            };
+        };
+        let cancellation = Cancellation { batches: vec![cancelled_batch] };
+        Batch::build_cancellation(
+            batch.chain_id,
+            batch.debtor,
+            date,
+            expires_at_ms,
+            cancellation,
+            Some(withdrawal),
+        )
+    }
+}
+
+impl Driver {
+    /// Returns the `min_ledger_size` that revokes the signatures of earlier processes, and few of this one's.
+    pub(crate) fn compute_revoking_size(&self) -> Result<u64> {
+        Ok(self.journal.get_first_ledger().context("the ledger was not read yet")?.size + 1)
+    }
+
+    /// Returns once the history is indexed up to the entry, and so has any copy that was ordered first.
+    /// `time_ms` is from a fresh read.
+    pub(crate) async fn publish_record(
+        &self,
+        record: Record,
+        time_ms: u64,
+        sender: &impl RecordSender,
+    ) -> Result<()> {
+        let batch = record.into_batch(&self.client, Date::from_unix_ms(time_ms));
+        let receipt = sender.send_record(batch).await?;
+        self.journal.index_history(receipt.certificate.header.ledger).await?;
+        let has_expired =
+            receipt.entry.as_batch().is_none_or(|batch| batch.expires_at_ms < receipt.entry.time_ms);
+        ensure!(!has_expired, "the record expired before it was ordered");
+        Ok(self.journal.forget_revoked_signatures().await?)
+    }
+
+    /// Publishes what the ledger lacks for a final refusal of `payment`. The caller must then look for a copy
+    /// that was ordered first. `is_late` is [`crate::result::Refusal::is_past_date_window`].
+    pub(crate) async fn record_refusal(
+        &self,
+        payment: &Arc<Payment>,
+        is_late: bool,
+        time_ms: u64,
+        sender: &impl RecordSender,
+    ) -> Result<()> {
+        let find_record = || self.journal.find_missing_record(Arc::clone(payment), is_late, Some(time_ms));
+        let Some(MissingRecord { needs_revocation, cancelled_batch }) = find_record().await? else {
+            return Ok(());
+        };
+        let min_ledger_size = if needs_revocation { self.compute_revoking_size()? } else { 0 };
+        let withdrawal = Withdrawal { min_ledger_size, message: Vec::new(), delegation: None };
+        let cause = match cancelled_batch {
+            Some(_) => "the date window has ended, and the ledger has not recorded the refusal yet",
+            None => {
+                "the journal is new or restored, so it refuses nothing until the ledger has revoked the \
+                 signatures of an earlier one"
+            }
+        };
+        let record = Record { withdrawal, cancelled_batch, expires_at_ms: None };
+        self.publish_record(record, time_ms, sender).await.context(cause)?;
+        ensure!(find_record().await?.is_none(), "{cause}: the record had no effect");
+        Ok(())
+    }
+}
