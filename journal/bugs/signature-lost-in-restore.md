@@ -15,7 +15,7 @@ A third tester showed that a bank's first payment leaves no such batch. A withdr
 rule above applies only to corrections. `meridel submit` still gave the final conflict to a correction, and now exits 5:
 `submit_refuses_no_correction_that_a_restored_journal_may_have_signed`.
 
-**Cost.** On the day of a restore, a correction waits until the suspended payment is withdrawn.
+That rule has since given way to a [revocation before any refusal](similar-refusal-after-restore.md).
 
 **Tests.** `lost_signature_is_excluded_only_if_none_can_settle` covers each condition of the rule.
 `restored_gateway_confirms_a_withdrawal_once_a_lost_signature_has_expired`,

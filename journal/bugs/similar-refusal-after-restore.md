@@ -12,3 +12,20 @@ A second model tester sent two such payments again in the other order, and got t
 **Cost.** One entry for each restored or new journal that refuses a possible duplicate. The bank's batches in flight are then signed again. In a halt, past the allowance or without the payment key, that payment stays pending.
 
 **Test.** `new_journal_revokes_a_lost_signature_before_it_refuses_a_similar_payment` fails without either part of the fix.
+
+## Every other refusal
+
+A model tester then got DU03 for a reused UETR, and DU01, beside a held correction that the new journal had accepted first. The lost copy settled after the halt. The fix above covered one kind of refusal,
+and a second condition covered corrections of suspended payments. Both are gone: while the journal has its mark, every refusal first revokes. That includes a token's limit, a value date in another time zone,
+a file that other options refuse, and a refusal that is stored in the backup. A message that admission refuses waits for the revocation in its request, instead of being accepted for it.
+
+| Option | Result |
+|---|---|
+| Revoke at each start | A `meridel submit` without a state directory would make the gateway's batches stale on every run. |
+| Exempt a bank's first journal, as before | The history cannot show a first payment that the nodes only hold, so that payment could still be refused and settle. Removed. |
+| Exempt a message of which no lost copy can settle | Chosen: an entry has its id or a UETR, it is withdrawn, or its value date is today in no zone. The usual retries and duplicates then need no entry, also in a halt. |
+
+The revocation names the ledger of the process's first read, not the current one, so it leaves most of the gateway's own batches in flight valid.
+
+**Tests.** `new_journal_revokes_lost_signatures_before_any_kind_of_refusal`, `new_journal_refuses_no_retry_in_a_halt_that_keeps_its_signature` and
+`restored_journal_revokes_lost_signatures_before_it_reports_a_stored_refusal`.

@@ -14,6 +14,9 @@ That removed the hold for a closed date window, the request for a node's clock, 
 | Use the earlier of the two times | A clock that is behind would then decide results, and the ledger would refuse the history check's date. |
 | The 60 s at which `doctor` warns | A lying leader can reach 125 s ahead of a correct clock, and would stop every gateway. |
 
+A gateway whose clock is ahead too stores an expiry by the wrong time, and a second tester saw such a payment settle two days after it should have expired.
+Each check now lowers the stored expiry to `expires_in_s` from that check: `reset_of_ledger_time_extends_no_expiry`.
+
 **Cost.** A gateway whose own clock is over 130 s behind cannot tell the two cases apart, and waits. `MeridelGatewayLedgerTimeAhead` reports both. A payment can still settle 130 s early by the local clock.
 If the local clock is ahead together with the voters', nothing shows the error.
 
