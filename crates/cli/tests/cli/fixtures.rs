@@ -29,6 +29,7 @@ const ARCHIVE_NAME: &str = "cluster.tar.xz";
 const BACKUP_ARCHIVE_NAME: &str = "backup.tar.xz";
 const NODE_CONFIG: &str = "--node-config banks/B001ZZT0/node.toml";
 const SCHEMES: [SignatureScheme; 2] = [SignatureScheme::Ed25519, SignatureScheme::Bls12381];
+const RELEASE_COUNT: usize = 4;
 const VOTER_COUNT: usize = 5;
 /// The bank whose first voting key is retired, from version 2 of the rules on.
 const ROTATED_BANK_INDEX: usize = 2;
@@ -49,7 +50,11 @@ struct Expected {
 fn list_fixtures() -> Vec<PathBuf> {
     let paths = fs::read_dir(FIXTURE_ROOT).unwrap().map(|entry| entry.unwrap().path());
     let directories: Vec<_> = paths.filter(|path| path.is_dir()).collect();
-    assert!(directories.len() >= 2, "expected a fixture for each signature scheme");
+    assert_eq!(
+        directories.len(),
+        RELEASE_COUNT * SCHEMES.len(),
+        "expected a fixture for each release and scheme"
+    );
     directories
 }
 
@@ -69,7 +74,7 @@ fn get_first_uetr(entry: &Value) -> Uetr {
     entry["body"]["batch"]["batch"]["batch"]["transfers"][0]["uetr"].as_str().unwrap().parse().unwrap()
 }
 
-fn unpack_archive(path: &Path, workspace: &Workspace) {
+pub fn unpack_archive(path: &Path, workspace: &Workspace) {
     let archive = XzReader::new(BufReader::new(File::open(path).unwrap()), false);
     tar::Archive::new(archive).unpack(workspace.get_path(".")).unwrap();
 }
@@ -337,9 +342,10 @@ fn stored_backups_restore_a_node_that_votes() {
 
 #[test]
 fn stored_indexes_are_rebuilt_and_then_deleted() {
-    for scheme in SCHEMES {
-        let cluster =
-            StoredCluster::open(Path::new(FIXTURE_ROOT).join(format!("0.3.0-{scheme}")), SHORT_OUTAGE_MS);
+    for name in
+        ["0.3.0", "0.4.0"].into_iter().flat_map(|version| SCHEMES.map(|scheme| format!("{version}-{scheme}")))
+    {
+        let cluster = StoredCluster::open(Path::new(FIXTURE_ROOT).join(name), SHORT_OUTAGE_MS);
         let chain_id = cluster.devnet.get_genesis().compute_chain_id();
         let old_directory =
             cluster.workspace.get_path(&format!("banks/B002ZZT0/client-state/{chain_id}/history-1-B002ZZT0"));
@@ -407,7 +413,7 @@ fn wait_for_ready_status(workspace: &Workspace, index: usize) -> Value {
     workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(index)))
 }
 
-fn write_archive(path: &Path, workspace: &Workspace, file_names: &[&str], directory_name: &str) {
+pub fn write_archive(path: &Path, workspace: &Workspace, file_names: &[&str], directory_name: &str) {
     // The dictionary of xz spans the nodes, whose prewritten log segments are nearly equal.
     let output = XzWriter::new(File::create_new(path).unwrap(), XzOptions::with_preset(9)).unwrap();
     let mut archive = tar::Builder::new(output);

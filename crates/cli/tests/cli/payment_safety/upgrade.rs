@@ -1,14 +1,12 @@
 //! A cluster, journals and receipts of each release go on paying. See fixtures/README.md.
 
 use std::{
-    fs::{self, File},
-    io::BufReader,
+    fs,
     path::{Path, PathBuf},
 };
 
-use lzma_rust2::{XzOptions, XzReader, XzWriter};
 use meridel_storage::{StoreOptions, verify_store};
-use meridel_types::{DAY_MS, Date};
+use meridel_types::{DAY_MS, Date, RULES_VERSION};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -18,12 +16,15 @@ use super::{
     message::{Answer, Format, Message, Payment},
 };
 use crate::{
-    fixtures::{FIXTURE_ROOT, move_listeners},
+    fixtures::{FIXTURE_ROOT, move_listeners, unpack_archive, write_archive},
     harness::{OPENING_BALANCE, PROGRAM, Workspace, wait_until},
 };
 
 const FIRST_VERSION: &str = "0.1.0";
-const VERSIONS: [&str; 3] = [FIRST_VERSION, "0.2.0", "0.3.0"];
+const VERSIONS: [&str; 4] = [FIRST_VERSION, "0.2.0", "0.3.0", "0.4.0"];
+/// Each archive holds a state directory that replaces the gateway's in the fixture of that version.
+const STATE_ARCHIVES: [(&str, &str); 3] =
+    [("0.3.0", "gateway-backup"), ("0.4.0", "gateway-backup"), ("0.3.0", "converted-by-0.4.0")];
 /// The value date of the held payments, in days from the start.
 const HOLD_DAY_COUNT: u16 = 9;
 /// 2027-01-08T12:00:00Z. Every process has a shifted clock, so the test does not depend on the date.
@@ -161,6 +162,18 @@ fn run_release(program: &Path, version: &str) -> Workspace {
         message
     });
 
+    // From 0.4.0 on, the ledger records the refusal of a file whose date window has ended.
+    if !VERSIONS[..3].contains(&version) {
+        let past = |day_count| Date(session.bank.get_date().0 - day_count);
+        let late_value_date = Payment { value_date: Some(past(1)), ..Payment::new(408) };
+        for (message, code) in [
+            (Message::new("late-date", past(7), Format::Csv, vec![Payment::new(407)]), "TM01"),
+            (session.build_message("late-value-date", Format::Pacs009, late_value_date), "DT05"),
+        ] {
+            assert_eq!(session.send_message(Sender::Gateway, &message), [Answer::Rejected(code.into())]);
+        }
+    }
+
     session.bank.devnet.stop_all().unwrap();
     let settled_elsewhere = session.build_message("settled-elsewhere", Format::Pacs009, Payment::new(400));
     for message in [
@@ -203,13 +216,13 @@ fn verify_receipt(bank: &Bank, name: &str) -> Value {
     bank.run_json(&format!("verify {name} --genesis ../../genesis.json"))
 }
 
-fn get_archive_path(version: &str) -> PathBuf {
-    Path::new(FIXTURE_ROOT).join(format!("{version}-payments.tar.xz"))
+fn get_archive_path(version: &str, name: &str) -> PathBuf {
+    Path::new(FIXTURE_ROOT).join(format!("{version}-{name}.tar.xz"))
 }
 
 fn unpack_fixture(version: &str) -> Workspace {
-    let (workspace, file) = (Workspace::new(), File::open(get_archive_path(version)).unwrap());
-    tar::Archive::new(XzReader::new(BufReader::new(file), false)).unpack(workspace.get_path("")).unwrap();
+    let workspace = Workspace::new();
+    unpack_archive(&get_archive_path(version, "payments"), &workspace);
     workspace
 }
 
@@ -332,6 +345,11 @@ fn check_retries(session: &mut Session, record: &Record, is_in_window: bool) {
             }
         }
     }
+    for old in record.attempts.iter().filter(|attempt| attempt.message.batch_id.starts_with("late")) {
+        for sender in [Sender::Gateway, Sender::Submit(Host::Second)] {
+            assert_eq!(session.send_message(sender, &old.message), old.answers, "{sender:?}");
+        }
+    }
     for (number, sender) in (500..).zip(senders) {
         let format = if matches!(sender, Sender::Submit(_)) { Format::Pacs009 } else { Format::Json };
         let message = session.build_message(&format!("new-{number}"), format, Payment::new(number));
@@ -339,8 +357,7 @@ fn check_retries(session: &mut Session, record: &Record, is_in_window: bool) {
     }
 }
 
-/// Starts this version on the release's data, `downtime_ms` after the release was stopped.
-/// Starts no node. The last value reserves the ports.
+/// Sets the clock to `downtime_ms` after the release was stopped, and starts no node. The last value reserves the ports.
 fn open_fixture(workspace: Workspace, downtime_ms: u64) -> (Record, Bank, impl Sized) {
     let record: Record = serde_json::from_str(&workspace.read_file("record.json")).unwrap();
     let bank = Bank::open(workspace, Path::new(PROGRAM), record.stopped_at_ms + downtime_ms);
@@ -399,13 +416,18 @@ fn check_upgrade(workspace: Workspace, version: &str, downtime_ms: u64) {
     let findings = Findings::collect(&session.bank, &session.attempts, record.receipts.len() as u64);
     assert_eq!(findings.violations, [""; 0], "{}", format_attempts(&session.attempts));
     session.bank.run_json("audit --config rust.toml");
+    assert_eq!(session.bank.run_json("node-status --config rust.toml")["rules_version"], RULES_VERSION);
 }
 
 /// Returns the version too, since 0.2.0 calls itself 0.1.0.
-fn run_configured_release() -> (Workspace, String) {
+fn get_configured_release() -> (PathBuf, String) {
     let read_variable = |name| std::env::var(name).unwrap_or_else(|_| panic!("{name} is not set"));
-    let version = read_variable("MERIDEL_RELEASE_VERSION");
-    (run_release(read_variable("MERIDEL_RELEASE_PROGRAM").as_ref(), &version), version)
+    (read_variable("MERIDEL_RELEASE_PROGRAM").into(), read_variable("MERIDEL_RELEASE_VERSION"))
+}
+
+fn run_configured_release() -> (Workspace, String) {
+    let (program, version) = get_configured_release();
+    (run_release(&program, &version), version)
 }
 
 #[test]
@@ -423,6 +445,19 @@ fn payments_continue_after_an_upgrade_past_the_duplicate_window() {
 }
 
 #[test]
+fn payments_continue_from_an_old_backup_or_a_converted_journal() {
+    for (version, name) in STATE_ARCHIVES {
+        println!("{version}-{name}");
+        let workspace = unpack_fixture(version);
+        let state_directory = workspace.get_path("banks/B001ZZT0/client-state");
+        fs::remove_dir_all(&state_directory).unwrap();
+        unpack_archive(&get_archive_path(version, name), &workspace);
+        fs::rename(workspace.get_path("state"), state_directory).unwrap();
+        check_upgrade(workspace, version, 600_000);
+    }
+}
+
+#[test]
 #[ignore = "needs MERIDEL_RELEASE_PROGRAM"]
 fn payments_continue_after_an_upgrade_of_the_running_release() {
     let (workspace, version) = run_configured_release();
@@ -433,17 +468,37 @@ fn payments_continue_after_an_upgrade_of_the_running_release() {
 #[ignore = "needs MERIDEL_RELEASE_PROGRAM, and adds a file to fixtures/"]
 fn write_upgrade_fixture() {
     let (workspace, version) = run_configured_release();
-    let file = File::create_new(get_archive_path(&version)).expect("a fixture is never overwritten");
     let banks = fs::read_dir(workspace.get_path("banks")).unwrap().map(|entry| entry.unwrap().path());
     for path in
         banks.flat_map(|bank| [bank.join("node.log"), bank.join("gateway.log")]).filter(|path| path.exists())
     {
         fs::remove_file(path).unwrap();
     }
-    let mut archive = tar::Builder::new(XzWriter::new(file, XzOptions::with_preset(9)).unwrap());
-    for name in ["genesis.json", "record.json"] {
-        archive.append_path_with_name(workspace.get_path(name), name).unwrap();
+    write_archive(
+        &get_archive_path(&version, "payments"),
+        &workspace,
+        &["genesis.json", "record.json"],
+        "banks",
+    );
+}
+
+/// Writes those of `STATE_ARCHIVES` that are the work of the configured release.
+#[test]
+#[ignore = "needs MERIDEL_RELEASE_PROGRAM, and adds files to fixtures/"]
+fn write_state_fixtures() {
+    let (program, release) = get_configured_release();
+    for (version, name) in STATE_ARCHIVES {
+        let is_backup = name == "gateway-backup";
+        if release != name.strip_prefix("converted-by-").unwrap_or(version) {
+            continue;
+        }
+        let bank = Bank::open(unpack_fixture(version), &program, START_MS + 300_000);
+        if is_backup {
+            bank.run_json("gateway --config gateway.toml backup ../../state");
+        } else {
+            bank.start_gateway(0).unwrap().stop_gracefully();
+            fs::rename(bank.get_state_directory(Host::First), bank.workspace.get_path("state")).unwrap();
+        }
+        write_archive(&get_archive_path(version, name), &bank.workspace, &[], "state");
     }
-    archive.append_dir_all("banks", workspace.get_path("banks")).unwrap();
-    archive.into_inner().unwrap().finish().unwrap();
 }
