@@ -10,3 +10,5 @@ One node's word would let a liar strip the transaction ids from the history. Try
 **Cost.** One status request for each such `submit`, and one for each start of a gateway. The journal is still converted.
 
 **Test.** `submit_signs_transaction_ids_only_for_nodes_that_decode_them` fails without the fix. The tester's script, with the nodes of 0.3.0, now passes.
+
+**Since 0.5.0**, this fix and its test are deleted. Until the nodes are upgraded, a bank pays with the old program.

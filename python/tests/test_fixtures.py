@@ -29,12 +29,18 @@ def test_stored_receipts_verify(scheme):
 def test_stored_payment_receipts_verify(release, tmp_path):
     """These have the conditions that a gateway signs, and from 0.4.0 on a withdrawal and a late refusal."""
     with tarfile.open(ROOT / f"{release}-payments.tar.xz") as archive:
-        files = {member.name: archive.extractfile(member).read() for member in archive if member.name.endswith(".json")}
+        files = {
+            member.name: archive.extractfile(member).read()
+            for member in archive
+            if member.name.endswith(".json")
+        }
     (tmp_path / "genesis.json").write_bytes(files["genesis.json"])
     genesis = meridel.read_genesis(tmp_path / "genesis.json")
     expected = json.loads(files["record.json"])["receipts"]
     assert expected
     for position, summary in enumerate(expected):
-        file = meridel.parse_json(meridel.ReceiptFile, files[f"banks/B001ZZT0/receipt-{position}.json"].decode())
+        file = meridel.parse_json(
+            meridel.ReceiptFile, files[f"banks/B001ZZT0/receipt-{position}.json"].decode()
+        )
         meridel.verify_receipt_file(file, genesis)
         assert (file.receipt.position, file.receipt.entry.time_ms) == (position, summary["time_ms"])

@@ -4,7 +4,7 @@ mod node;
 
 use std::{ops::RangeInclusive, path::PathBuf, time::Duration};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use clap::Args;
 use futures_util::{StreamExt, stream};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
@@ -89,9 +89,7 @@ struct Checks(Vec<Check>);
 
 impl Checks {
     fn add_check(&mut self, name: &'static str, result: Result<Finding>) {
-        let (level, detail) = result.unwrap_or_else(|error| {
-            (if error.is::<FirstReleaseNode>() { Level::Warning } else { Level::Error }, format!("{error:#}"))
-        });
+        let (level, detail) = result.unwrap_or_else(|error| (Level::Error, format!("{error:#}")));
         self.0.push(Check { name: name.into(), level, detail });
     }
 
@@ -159,16 +157,6 @@ pub async fn run_doctor(mut arguments: DoctorArguments, output: &Output) -> Resu
     Ok(())
 }
 
-/// Such a node is no fault before an upgrade.
-#[derive(Debug, thiserror::Error)]
-#[error("it runs version 0.1.0, whose status only the `doctor` of 0.1.0 can check")]
-struct FirstReleaseNode;
-
-impl FirstReleaseNode {
-    /// With this, 0.1.0 closes a stream that requests the status in the current encoding.
-    const REFUSAL: &str = "closed by the node: invalid binary encoding: Unexpected variant tag";
-}
-
 fn check_time_zone(config: &ClientConfig) -> Result<Finding> {
     let Some(zone) = &config.business_time_zone else {
         let detail = "client.toml has no business_time_zone, so a value date begins at 00:00 UTC, which in New York is \
@@ -179,10 +167,7 @@ fn check_time_zone(config: &ClientConfig) -> Result<Finding> {
 }
 
 async fn probe_node(client: &Client, bank: BankId) -> Result<NodeStatus> {
-    let status = match client.with_entry_node(bank).with_timeout(PROBE_TIMEOUT).get_node_status().await {
-        Err(error) if error.to_string().contains(FirstReleaseNode::REFUSAL) => bail!(FirstReleaseNode),
-        result => result?,
-    };
+    let status = client.with_entry_node(bank).with_timeout(PROBE_TIMEOUT).get_node_status().await?;
     let expected = (bank, client.get_verifier().get_chain_id());
     ensure!(
         (status.bank, status.chain_id) == expected,

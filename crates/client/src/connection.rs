@@ -259,13 +259,12 @@ impl Connection {
                 (id, Response::Receipt(Receipt { position, entry, path, certificate }))
             }
             ServerFrame::Close(error) => {
-                let is_undecodable = error.message.contains("invalid binary encoding");
-                let advice = if is_undecodable {
-                    " (the node may run an earlier release; upgrade it first)"
-                } else {
-                    ""
-                };
-                return Err(io::Error::other(format!("closed by the node: {error}{advice}")));
+                return Err(io::Error::other(match error.message.contains("invalid binary encoding") {
+                    true => "the node cannot decode the request, so it may run an earlier release; \
+                        use that release's program, or upgrade the node first"
+                        .to_owned(),
+                    false => format!("closed by the node: {error}"),
+                }));
             }
         };
         let waiter = self.lock_state().waiters.remove(&id);

@@ -181,31 +181,6 @@ impl WindowBuilder<'_> {
     }
 }
 
-/// Whether the stored limit `time_ms` is from a time of day with its own UTC offset, and `source` now has another
-/// reading, or none. `default_date` applies to version 0.2.0, whose `source` has no date.
-pub(crate) fn is_misread_limit(
-    source: &str,
-    time_ms: u64,
-    default_date: Date,
-    zone: &BusinessTimeZone,
-) -> bool {
-    let words = Vec::from_iter(source.split(' '));
-    let [name @ ("FrTm" | "TillTm" | "RjctTm" | "CLSTm"), text, ..] = words[..] else { return false };
-    if name != "CLSTm" && !text.contains(['Z', '+', '-']) {
-        return false;
-    }
-    let date = words.get(3).and_then(|word| word.parse().ok()).unwrap_or(default_date);
-    let (default_zone, is_earliest) =
-        (TimeZone::posix(CENTRAL_EUROPEAN_TIME).expect("the rule is valid"), name == "FrTm");
-    let time = StatedTime::parse(&format!("{date}T{text}"), &default_zone);
-    match time.map(|time| time.read_time_of_day(date, zone, is_earliest)) {
-        Some(TimeOfDay::Limit(Readings { first_ms, last_ms })) => {
-            time_ms != if is_earliest { last_ms } else { first_ms }
-        }
-        _ => true,
-    }
-}
-
 pub(crate) fn build_window(
     time_fields: &[(TimeField, Element)],
     zone: &BusinessTimeZone,

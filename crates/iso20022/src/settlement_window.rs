@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt};
 use meridel_types::{DAY_MS, Date};
 use serde::{Deserialize, Serialize};
 
-use crate::{BusinessTimeZone, Reason, Rejection, pacs_times::is_misread_limit, xml_writer::format_time};
+use crate::{BusinessTimeZone, Reason, Rejection, xml_writer::format_time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct TimeLimit {
@@ -76,15 +76,6 @@ impl SettlementWindow {
         let sources =
             self.earliest.iter().chain(&self.latest).filter_map(|limit| limit.source.split(" on ").next());
         sources.filter(|source| source.split(' ').count() == 2).collect()
-    }
-
-    /// Whether an earlier release has given a time of day another instant than this one does in `zone`.
-    pub fn has_misread_time(&self, batch_date: Date, zone: &BusinessTimeZone) -> bool {
-        let date = self.value_date.unwrap_or(batch_date);
-        self.earliest
-            .iter()
-            .chain(&self.latest)
-            .any(|limit| is_misread_limit(&limit.source, limit.time_ms, date, zone))
     }
 
     /// Returns the `not_before_ms` with which the batch must be signed.

@@ -67,7 +67,8 @@ pub struct Settings {
     pub min_view_timeout_ms: u64,
     /// How long a leader orders batches before it hands over.
     pub leader_term_ms: u64,
-    /// One peer is pinged per interval, in turn.
+    /// One peer is pinged per interval, in turn. Only the simulator changes it.
+    #[serde(skip)]
     pub ping_interval_ms: u64,
     /// `None` is `All` up to 64 voters, and `Relays` above. A node yields to a path that more than f voters prefer.
     pub vote_routing: Option<VoteRouting>,
@@ -76,6 +77,8 @@ pub struct Settings {
     /// The least time between two blocks. `None` follows the round trip.
     pub block_interval_us: Option<u64>,
     /// Without lanes, the number of relays through which a leader sends, or 0. `None` follows the voter count.
+    /// Only the simulator changes it.
+    #[serde(skip)]
     pub relay_count: Option<usize>,
     /// The size at which a leader stops adding work to a block, and catch-up to a response.
     pub target_block_bytes: usize,

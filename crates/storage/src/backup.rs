@@ -12,7 +12,7 @@ use crate::{
     log::{GroupWriter, LOG_DIRECTORY, LogStart, Segments},
     manifest::{Identity, MANIFEST_NAME, Manifest},
     snapshot::Snapshot,
-    table::{Run, RunBuilder, RunInfo, TABLE_DIRECTORY, TableState, TableWriter, Version1Run},
+    table::{Run, RunBuilder, RunInfo, TABLE_DIRECTORY, TableState, TableWriter},
 };
 
 /// The root of a new ext4 volume holds this directory, and counts as empty.
@@ -180,6 +180,13 @@ pub fn copy_changes(
         CopyKind::Restore => (None, &backup_options, options),
     };
     let snapshot = Snapshot::take(root, source_options)?;
+    if snapshot.manifest.is_version_1 && kind != CopyKind::Restore {
+        return Err(Error::Failed(format!(
+            "{} has the format of release 0.1.0, which could not restore this program's backup; \
+             back it up with the program of 0.1.0, or upgrade the node first",
+            root.path.display()
+        )));
+    }
     if let Some(damage) = &snapshot.log.damage {
         return Err(Error::Failed(format!("cannot back up {}: {damage}", root.path.display())));
     }
@@ -198,7 +205,7 @@ pub fn copy_changes(
     };
     let result = copy_history(&snapshot, base.as_ref(), output, output_options, &mut add_progress)
         .and_then(|()| History::new(output, &snapshot.manifest, output_options)?.check_origin())
-        .and_then(|()| complete_copy(&snapshot, base.as_ref(), output, kind, &mut add_progress));
+        .and_then(|()| complete_copy(&snapshot, base.as_ref(), output, &mut add_progress));
     if let Err(error) = result {
         // A partial copy could fill the volume, and would prevent the next attempt.
         let _ = [MANIFEST_NAME, TEMPORARY_NAME].map(|name| output.remove(name));
@@ -218,7 +225,6 @@ fn complete_copy(
     snapshot: &Snapshot,
     base: Option<&Base>,
     output: &Directory,
-    kind: CopyKind,
     add_progress: &mut impl FnMut(u64),
 ) -> Result<()> {
     let table_directory = output.join(TABLE_DIRECTORY);
@@ -230,16 +236,10 @@ fn complete_copy(
         }
         (result, _) => result?,
     };
-    let copy_run = |run: &Result<Version1Run>| run.as_ref().map_err(Error::clone)?.copy_to(&table_directory);
-    let version_1_table = match snapshot.version_1_runs.iter().try_for_each(copy_run) {
-        // The upgrade builds its own table.
-        Err(Error::Damaged(..)) if kind == CopyKind::Restore => None,
-        result => result.map(|()| snapshot.manifest.version_1_table.clone())?,
-    };
     table_directory.sync()?;
     let log_start = write_log(snapshot, output)?;
     // The manifest comes last, so an interrupted backup holds no store.
-    Manifest { has_lost_data: true, log_start, table, version_1_table, ..snapshot.manifest.clone() }
+    Manifest { has_lost_data: true, log_start, table, ..snapshot.manifest.clone() }
         .write_file(output, MANIFEST_NAME)
 }
 

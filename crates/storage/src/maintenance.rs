@@ -96,7 +96,7 @@ impl Maintenance {
         let manifest = Manifest {
             identity: self.identity,
             has_lost_data: false,
-            version_1_table: None,
+            is_version_1: false,
             table: Some(self.table.flush(&job.records)?),
             log_start: job
                 .log_start

@@ -47,9 +47,9 @@ pub struct Manifest {
     /// `None` until a directory of format version 1 has been opened.
     pub table: Option<TableState>,
     pub checkpoint: Option<Checkpoint>,
-    /// While this is set and `table` is not, the manifest is written in format version 1.
+    /// Whether the file that it was read from has format version 1. It is always written in the current one.
     #[borsh(skip)]
-    pub version_1_table: Option<Version1TableState>,
+    pub is_version_1: bool,
 }
 
 impl Manifest {
@@ -61,7 +61,7 @@ impl Manifest {
             history: HistoryState::default(),
             table: Some(TableState::generate()),
             checkpoint: None,
-            version_1_table: None,
+            is_version_1: false,
         }
     }
 
@@ -75,31 +75,9 @@ impl Manifest {
 
     /// Writes two copies into one file, since the loss of the manifest costs the whole history.
     pub fn write_file(&self, root: &Directory, name: &str) -> Result<()> {
-        let (version, body) = match self {
-            Self {
-                identity,
-                has_lost_data,
-                log_start,
-                history,
-                table: None,
-                checkpoint,
-                version_1_table: Some(table),
-            } => (
-                1,
-                encode(&(
-                    identity,
-                    has_lost_data,
-                    log_start,
-                    &history.streams,
-                    &history.suffix_base,
-                    table,
-                    checkpoint,
-                )),
-            ),
-            _ => (FORMAT_VERSION, encode(self)),
-        };
+        let body = encode(self);
         let mut copy =
-            [MAGIC, &version.to_le_bytes()[..], &(body.len() as u64).to_le_bytes(), &body].concat();
+            [MAGIC, &FORMAT_VERSION.to_le_bytes()[..], &(body.len() as u64).to_le_bytes(), &body].concat();
         copy.resize((copy.len() + CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES), 0);
         seal_block(0, &mut copy);
         root.replace_file(name, |file| file.write(0, &copy.repeat(2)))
@@ -136,18 +114,10 @@ impl Manifest {
         let length = u64::from_le_bytes(get_array(copy, 12)) as usize;
         let body = copy[HEADER_BYTES..].get(..length).unwrap_or_default();
         let manifest = if version == 1 {
-            let (identity, has_lost_data, log_start, (streams, suffix_base), table, checkpoint) =
-                decode_checked(body, "the manifest")?;
+            let (identity, has_lost_data, log_start, (streams, suffix_base), _table, checkpoint) =
+                decode_checked::<(_, _, _, _, Version1TableState, _)>(body, "the manifest")?;
             let history = HistoryState { streams, suffix_base, frontiers: None };
-            Self {
-                identity,
-                has_lost_data,
-                log_start,
-                history,
-                table: None,
-                checkpoint,
-                version_1_table: Some(table),
-            }
+            Self { identity, has_lost_data, log_start, history, table: None, checkpoint, is_version_1: true }
         } else {
             decode_checked(body, "the manifest")?
         };

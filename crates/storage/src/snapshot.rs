@@ -12,7 +12,7 @@ use crate::{
     history::{History, StreamKind},
     log::{LogScan, Segments, scan_log},
     manifest::Manifest,
-    table::{Run, TABLE_DIRECTORY, Version1Run},
+    table::{Run, TABLE_DIRECTORY},
 };
 
 const MAX_ATTEMPT_COUNT: usize = 1000;
@@ -48,7 +48,6 @@ pub struct Snapshot {
     pub is_manifest_intact: bool,
     pub history: History,
     pub runs: Vec<Result<Arc<Run>>>,
-    pub version_1_runs: Vec<Result<Version1Run>>,
     pub log: LogScan,
 }
 
@@ -65,9 +64,6 @@ impl Snapshot {
             let directory = root.join(TABLE_DIRECTORY);
             let runs =
                 manifest.get_runs().iter().map(|info| Run::open(&directory, *info).map(Arc::new)).collect();
-            let version_1_runs = (manifest.version_1_table.iter().flat_map(|(.., runs)| runs))
-                .map(|&(id, _, bucket_count, _)| Version1Run::open(&directory, id, bucket_count))
-                .collect();
             let mut history = History::new(root, &manifest, options)?;
             for stream in history
                 .get_streams_mut()
@@ -86,7 +82,7 @@ impl Snapshot {
             // A concurrent write can look like damage, but not twice at the same position.
             let damage = log.damage.as_ref().map(|_| log.last_group.end);
             if damage.is_none() || damage == previous_damage {
-                return Ok(Self { manifest, is_manifest_intact, history, runs, version_1_runs, log });
+                return Ok(Self { manifest, is_manifest_intact, history, runs, log });
             }
             previous_damage = damage;
         }

@@ -58,6 +58,10 @@ fn list_fixtures() -> Vec<PathBuf> {
     directories
 }
 
+fn is_first_release(fixture: &Path) -> bool {
+    fixture.file_name().unwrap().to_string_lossy().starts_with("0.1.0-")
+}
+
 fn parse_file<T: serde::de::DeserializeOwned>(path: &Path) -> T {
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
@@ -161,8 +165,25 @@ fn stored_receipts_verify() {
 }
 
 #[test]
+fn backup_refuses_a_directory_of_the_first_release_and_changes_nothing() {
+    for fixture in list_fixtures().into_iter().filter(|fixture| is_first_release(fixture)) {
+        let workspace = Workspace::new();
+        unpack_archive(&fixture.join(ARCHIVE_NAME), &workspace);
+        let read_data = || {
+            let mut archive = tar::Builder::new(Vec::new());
+            archive.append_dir_all("data", workspace.get_path("banks/B001ZZT0/data")).unwrap();
+            archive.into_inner().unwrap()
+        };
+        let original = read_data();
+        let backup = format!("backup {NODE_CONFIG} --output-directory backup");
+        workspace.run_failing(&backup, "back it up with the program of 0.1.0");
+        assert!(!workspace.get_path("backup").exists() && read_data() == original);
+    }
+}
+
+#[test]
 fn backup_of_a_stored_directory_keeps_its_format_version_and_its_duplicate_table() {
-    for fixture in list_fixtures() {
+    for fixture in list_fixtures().into_iter().filter(|fixture| !is_first_release(fixture)) {
         let workspace = Workspace::new();
         unpack_archive(&fixture.join(ARCHIVE_NAME), &workspace);
         workspace.run_json(&format!("backup {NODE_CONFIG} --output-directory backup"));

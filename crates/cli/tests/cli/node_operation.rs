@@ -74,9 +74,9 @@ fn metrics_give_the_space_of_the_data_directory() {
     assert!(fetch_bytes("free") > Some(0.0) && fetch_bytes("free") < fetch_bytes("size"));
 }
 
-/// deploy/rehearse-upgrade runs the same against the released programs.
+/// The listener answers as a node of 0.1.0 does.
 #[test]
-fn doctor_names_a_node_of_the_first_release_and_still_fails_for_an_absent_one() {
+fn doctor_fails_for_a_node_of_an_earlier_release_and_names_that_cause() {
     let workspace = Workspace::new();
     let devnet = workspace.start_cluster(4);
     devnet.get_node(0).stop().unwrap();
@@ -94,9 +94,12 @@ fn doctor_names_a_node_of_the_first_release_and_still_fails_for_an_absent_one() 
             });
         }
     });
-    let text = workspace.run_text(&doctor);
+    let output = workspace.run_command(&doctor);
+    let text = String::from_utf8(output.stdout).unwrap();
+    let own_node = text.lines().find(|line| line.starts_with("error   own_node")).expect(&text);
+    assert!(own_node.contains("an earlier release; use that release's program"), "{text}");
     assert!(
-        text.contains("warning own_node: it runs version 0.1.0") && text.contains("ok      data"),
+        !output.status.success() && text.contains("ok      data") && !text.contains("variant tag"),
         "{text}"
     );
 }

@@ -130,7 +130,6 @@ impl DrillName {
         if self == RelayDropper {
             // Small clusters have lanes, and no relays, by default.
             cluster.settings.insert(0, ("vote_routing".into(), "relays".into()));
-            cluster.settings.insert(0, ("relay_count".into(), (voter_count.isqrt() as i64).into()));
         }
         plan.has_candidate = self == FloorAdmit;
         // In the churn, only the nodes that get faults are restarted behind a proxy.

@@ -11,7 +11,6 @@ mod merge;
 mod run;
 #[cfg(test)]
 mod tests;
-mod version_1_run;
 mod writer;
 
 use std::{
@@ -30,7 +29,6 @@ use meridel_types::{
 };
 use run::{Kind, get_end_day};
 pub use run::{Run, RunBuilder, RunInfo};
-pub use version_1_run::Version1Run;
 pub use writer::TableWriter;
 
 use crate::{

@@ -9,7 +9,7 @@ use super::{
     simulated_disk::Fault,
 };
 use crate::{
-    backup::copy_store,
+    backup::{CopyKind, copy_changes},
     checksum::{CHECKSUM_BYTES, seal_block},
     file_system::{BLOCK_BYTES, FileSystem},
     manifest::Manifest,
@@ -73,10 +73,10 @@ fn the_upgrade_fills_the_table_despite_a_crash_at_any_operation() {
 }
 
 #[test]
-fn a_backup_of_a_version_1_directory_is_upgraded_when_it_opens() {
+fn a_restored_version_1_directory_is_upgraded_when_it_opens() {
     let mut harness = build_version_1_store(0);
     let (root, output) = (harness.disk.get_directory(ROOT), harness.disk.get_directory("/backup"));
-    copy_store(&root, &output, &harness.options, &mut |_, _| ()).unwrap();
+    copy_changes(&root, &output, CopyKind::Restore, &harness.options, &mut |_, _| ()).unwrap();
     harness.disk.rename(Path::new("/backup"), Path::new(ROOT)).unwrap();
     assert!(harness.restart().unwrap());
     assert_eq!(harness.reference.entries.len(), 240);
