@@ -12,6 +12,7 @@ mod queries;
 mod replica;
 mod state;
 mod sync;
+mod timers;
 mod view_change;
 
 pub use data_path::{

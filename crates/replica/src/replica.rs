@@ -29,6 +29,7 @@ use crate::{
         bulk::Bulk, catch_up::CatchUp, fetcher::Fetcher, page_repair::PageRepair, recovery::Recovery,
         serving::Serving, state_sync::StateSync,
     },
+    timers::{Timer, TimerTable},
     view_change::pacemaker::Pacemaker,
 };
 
@@ -91,7 +92,7 @@ pub struct Replica<S> {
     pub(crate) due: Due,
     pub(crate) counters: BTreeMap<&'static str, u64>,
     pub(crate) outputs: Vec<Output>,
-    next_tick_us: u64,
+    timers: TimerTable,
     nonce_count: u64,
     fatal_error: Option<FatalError>,
 }
@@ -141,10 +142,11 @@ impl<S: Store> Replica<S> {
             due: Due::default(),
             counters: BTreeMap::new(),
             outputs: Vec::new(),
-            next_tick_us: 0,
+            timers: TimerTable::default(),
             nonce_count: 0,
             fatal_error: None,
         };
+        replica.timers.set_deadline(Timer::Tick, Some(0));
         replica.replay_log(recovered)?;
         Ok(replica)
     }
@@ -323,6 +325,17 @@ impl<S: Store> Replica<S> {
         Ok(Disposition::Done)
     }
 
+    /// Runs `step`, and sets `timer` to the time that it returns for its next run.
+    fn run_timed_step(
+        &mut self,
+        timer: Timer,
+        step: impl FnOnce(&mut Self) -> Fallible<Option<u64>>,
+    ) -> Fallible {
+        let deadline_us = step(self)?;
+        self.timers.set_deadline(timer, deadline_us);
+        Ok(())
+    }
+
     fn run_due_work(&mut self) -> Fallible<u64> {
         if self.is_replay_suspended() {
             return self.advance_suspended_replay();
@@ -331,39 +344,30 @@ impl<S: Store> Replica<S> {
         self.submit_read_marker();
         self.verify_lane_data();
         self.advance_consensus()?;
-        if self.now.monotonic_us >= self.next_tick_us {
+        if self.timers.has_expired(Timer::Tick, self.now.monotonic_us) {
             self.run_timers()?;
         }
-        let monitor_deadline_us = self.check_next_flag()?;
+        self.run_timed_step(Timer::Monitor, Self::check_next_flag)?;
         self.advance_consensus()?;
         self.place_batches();
         self.adjust_credit();
-        let staging_deadline_us = self.review_staging()?;
-        let proposal_deadline_us = self.propose_blocks()?;
+        self.run_timed_step(Timer::Staging, Self::review_staging)?;
+        self.run_timed_step(Timer::Proposal, Self::propose_blocks)?;
         self.advance_consensus()?;
         self.forward_inline_work();
-        let fetch_deadline_us = self.request_missing_entries()?;
-        let repair_deadline_us = self.repair_damaged_pages()?;
-        let restore_deadline_us = self.advance_table_restore()?;
+        self.run_timed_step(Timer::EntryFetch, Self::request_missing_entries)?;
+        self.run_timed_step(Timer::PageRepair, Self::repair_damaged_pages)?;
+        self.run_timed_step(Timer::TableRestore, Self::advance_table_restore)?;
         self.review_health();
         self.flush_log()?;
         self.send_ready_receipts()?;
-        let serving_deadline_us = self.serve_next_sync_request()?;
-        let deadlines = [
-            monitor_deadline_us,
-            proposal_deadline_us,
-            staging_deadline_us,
-            serving_deadline_us,
-            fetch_deadline_us,
-            repair_deadline_us,
-            restore_deadline_us,
-            self.publish_remaining_certificates(),
-            self.repair_deliveries(),
-            self.pull_missing_blocks(),
-            self.send_aggregates(),
-            self.send_bulk(),
-            self.send_packets(),
-        ];
+        self.run_timed_step(Timer::Serving, Self::serve_next_sync_request)?;
+        self.run_timed_step(Timer::Certificates, |replica| Ok(replica.publish_remaining_certificates()))?;
+        self.run_timed_step(Timer::Deliveries, |replica| Ok(replica.repair_deliveries()))?;
+        self.run_timed_step(Timer::Pulls, |replica| Ok(replica.pull_missing_blocks()))?;
+        self.run_timed_step(Timer::Aggregates, |replica| Ok(replica.send_aggregates()))?;
+        self.run_timed_step(Timer::Bulk, |replica| Ok(replica.send_bulk()))?;
+        self.run_timed_step(Timer::Packets, |replica| Ok(replica.send_packets()))?;
         // Deferred messages arrive after admission and verification have run.
         if self.admission.has_pending() || self.lanes.has_unverified_batches() {
             return Ok(self.now.monotonic_us);
@@ -377,7 +381,7 @@ impl<S: Store> Replica<S> {
         {
             self.schedule_tick();
         }
-        Ok(deadlines.into_iter().flatten().fold(self.next_tick_us, u64::min))
+        Ok(self.timers.get_next_deadline_us())
     }
 
     fn advance_consensus(&mut self) -> Fallible {
@@ -404,7 +408,8 @@ impl<S: Store> Replica<S> {
     }
 
     fn run_timers(&mut self) -> Fallible {
-        self.next_tick_us = self.ping_next_peer();
+        let next_ping_us = self.ping_next_peer();
+        self.timers.set_deadline(Timer::Tick, Some(next_ping_us));
         self.deferred.drop_expired(self.now.monotonic_us);
         self.review_waiting_work()?;
         self.request_sync_if_behind();
@@ -416,7 +421,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn schedule_tick(&mut self) {
-        self.next_tick_us = self.next_tick_us.min(self.now.monotonic_us + TICK_US);
+        self.timers.limit_deadline(Timer::Tick, self.now.monotonic_us + TICK_US);
     }
 
     pub(crate) fn get_progress(&self) -> Progress {
