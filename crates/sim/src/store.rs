@@ -1,11 +1,12 @@
-//! A [`Store`] in memory that keeps exactly what the contract promises across a crash, and no more.
+//! A [`meridel_replica::Store`] in memory that keeps exactly what the contract promises across a crash, and no more.
 
 mod table;
 
 use std::{cell::RefCell, collections::BTreeSet, ops::Range, rc::Rc};
 
 use meridel_replica::{
-    Checkpoint, EncodedEntries, Recovered, RepairStep, Store, StoreError, StoredRange, SyncId,
+    Checkpoint, DuplicateTable, EncodedEntries, History, Recovered, RepairStep, StoreError, StoredRange,
+    SyncId, WriteAheadLog,
 };
 use meridel_types::{
     BankId, BatchKey, BatchRecord, DAY_MS, Entry, EpochLink, ExecutedEntry, Hash, SignedBatch, Uetr,
@@ -252,7 +253,7 @@ impl ProofSource for MemoryStore {
     }
 }
 
-impl Store for MemoryStore {
+impl WriteAheadLog for MemoryStore {
     fn append_record(&mut self, record: Vec<u8>) -> Result<(), StoreError> {
         check_contract(record.len() <= MAX_RECORD_BYTES, || format!("a record has {} bytes", record.len()))?;
         self.begin_write()?.disk.records.push(record);
@@ -296,7 +297,9 @@ impl Store for MemoryStore {
         }
         Ok(())
     }
+}
 
+impl History for MemoryStore {
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
         let disk = &mut self.begin_write()?.disk;
         for executed in entries {
@@ -435,6 +438,24 @@ impl Store for MemoryStore {
         Ok(page)
     }
 
+    fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {
+        let links = &mut self.begin_write()?.disk.links;
+        let epoch = link.certificate.header.epoch;
+        check_contract(epoch == links.len() as u64, || {
+            format!("link {epoch} follows {} links", links.len())
+        })?;
+        links.push(link.clone());
+        Ok(())
+    }
+
+    fn read_epoch_link(&self, epoch: u64) -> Result<EpochLink, StoreError> {
+        let links = &self.0.borrow().disk.links;
+        check_contract(epoch < links.len() as u64, || format!("link {epoch} is not among {}", links.len()))?;
+        Ok(links[epoch as usize].clone())
+    }
+}
+
+impl DuplicateTable for MemoryStore {
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
         let StoreState { disk, is_deleting_expired_records, .. } = &*self.0.borrow();
         let dead_record = disk
@@ -514,21 +535,5 @@ impl Store for MemoryStore {
             disk.restore_position = position.map(|position| position + 1);
         }
         Ok(())
-    }
-
-    fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {
-        let links = &mut self.begin_write()?.disk.links;
-        let epoch = link.certificate.header.epoch;
-        check_contract(epoch == links.len() as u64, || {
-            format!("link {epoch} follows {} links", links.len())
-        })?;
-        links.push(link.clone());
-        Ok(())
-    }
-
-    fn read_epoch_link(&self, epoch: u64) -> Result<EpochLink, StoreError> {
-        let links = &self.0.borrow().disk.links;
-        check_contract(epoch < links.len() as u64, || format!("link {epoch} is not among {}", links.len()))?;
-        Ok(links[epoch as usize].clone())
     }
 }

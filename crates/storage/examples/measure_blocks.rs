@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use meridel_ledger::{ExecutedBlock, Execution, Ledger};
-use meridel_replica::{BranchIndex, Checkpoint, Store};
+use meridel_replica::{BranchIndex, Checkpoint, DuplicateTable, History, WriteAheadLog};
 use meridel_storage::{DiskStore, StoreOptions};
 use meridel_types::{
     merkle::ProofSource,

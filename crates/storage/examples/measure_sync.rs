@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
-use meridel_replica::{Checkpoint, Store};
+use meridel_replica::{Checkpoint, WriteAheadLog};
 use meridel_storage::{DiskStore, StoreOptions};
 use meridel_types::{BankId, Hash};
 use rustix::fs::OFlags;

@@ -9,7 +9,8 @@ use std::{
 };
 
 use meridel_replica::{
-    Checkpoint, EncodedEntries, Recovered, RepairStep, Store, StoreError, StoredRange, SyncId,
+    Checkpoint, DuplicateTable, EncodedEntries, Recovered, RepairStep, StoreError, StoredRange, SyncId,
+    WriteAheadLog,
 };
 use meridel_types::{
     BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, SignedBatch, TableKeyHasher, Uetr,
@@ -347,7 +348,7 @@ impl ProofSource for DiskStore {
     }
 }
 
-impl Store for DiskStore {
+impl WriteAheadLog for DiskStore {
     fn append_record(&mut self, record: Vec<u8>) -> Result<(), StoreError> {
         self.health.check()?;
         self.log.append(record)
@@ -395,6 +396,12 @@ impl Store for DiskStore {
         self.send_job(Job::Checkpoint(Box::new(job)))
     }
 
+    fn measure_log_write_us(&self) -> u64 {
+        self.health.measure_log_write().as_micros() as u64
+    }
+}
+
+impl meridel_replica::History for DiskStore {
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
         self.check_table()?;
         self.table.apply(self.history.get_size(), entries);
@@ -441,10 +448,6 @@ impl Store for DiskStore {
 
     fn has_unreadable_pages(&self) -> bool {
         self.scrubber.has_read_failure() || self.is_archive_hung()
-    }
-
-    fn measure_log_write_us(&self) -> u64 {
-        self.health.measure_log_write().as_micros() as u64
     }
 
     fn is_archive_hung(&self) -> bool {
@@ -498,6 +501,18 @@ impl Store for DiskStore {
         Ok(entries)
     }
 
+    fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {
+        self.health.check()?;
+        self.history.append_link(link);
+        self.submit_chunks(self.chunk_threshold)
+    }
+
+    fn read_epoch_link(&self, epoch: u64) -> Result<EpochLink, StoreError> {
+        self.read_history(|history| history.read_link(epoch))
+    }
+}
+
+impl DuplicateTable for DiskStore {
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
         self.check_table()?;
         self.run_read(|| self.table.find(key))
@@ -564,15 +579,5 @@ impl Store for DiskStore {
         let flush = |records| flush_records(&self.jobs, &self.health, records);
         let restore_entry = |encoded| self.table.restore_entry(encoded, next_position, read.day, flush);
         entries.iter().try_for_each(restore_entry).map_err(|error| self.health.fail(error))
-    }
-
-    fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {
-        self.health.check()?;
-        self.history.append_link(link);
-        self.submit_chunks(self.chunk_threshold)
-    }
-
-    fn read_epoch_link(&self, epoch: u64) -> Result<EpochLink, StoreError> {
-        self.read_history(|history| history.read_link(epoch))
     }
 }

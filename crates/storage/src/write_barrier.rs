@@ -63,7 +63,7 @@ pub fn wait_for_log_writes(data_directory: &Path, timeout: Duration) -> Result<b
 
 #[cfg(test)]
 mod tests {
-    use meridel_replica::Store;
+    use meridel_replica::WriteAheadLog;
     use meridel_types::{BankId, Hash};
 
     use super::*;

@@ -188,7 +188,7 @@ fn store_pages(genesis: &Arc<Genesis>, node: &Node, peer: BankId, pages: mpsc::R
         };
         replica.handle_message(now, peer, Message::SyncResponse(Arc::new(response)));
     }
-    meridel_replica::Store::request_sync(replica.get_store_mut()).unwrap();
+    meridel_replica::WriteAheadLog::request_sync(replica.get_store_mut()).unwrap();
     replica.get_status(now).ledger_size
 }
 

@@ -4,7 +4,7 @@ use meridel_ledger::{ExecutedBlock, Execution, Ledger};
 use meridel_types::{Entry, Item, LedgerCommitment};
 
 use crate::{
-    BranchIndex, Fallible, FatalError, Proposal, Store,
+    BranchIndex, DuplicateTable, Fallible, FatalError, Proposal,
     data_path::lanes::{Assembly, RangeContent, assemble_block},
     ordering::chain::{BlockKey, Chain, get_parent_key},
 };
@@ -12,14 +12,14 @@ use crate::{
 /// Returns the result of `proposal` if it is a valid child of its parent, and its header states that result.
 pub(crate) fn execute_block(
     chain: &Chain,
-    store: &impl Store,
+    table: &impl DuplicateTable,
     proposal: &Proposal,
 ) -> Fallible<Option<ExecutedBlock>> {
     let Proposal { header, payload, .. } = proposal;
     let parent_key = get_parent_key(header);
     let parent = chain.find_state(parent_key).filter(|(parent, _)| parent.is_valid_child(header));
     let Some((_, ledger)) = parent else { return Ok(None) };
-    let index = chain.build_index(parent_key, store);
+    let index = chain.build_index(parent_key, table);
     let mut execution = Execution::new(ledger);
     execution.advance_time(header.ledger.time_ms);
     execution.screen_batches(payload.items.iter().filter_map(Item::as_batch), &index);
@@ -35,7 +35,7 @@ pub(crate) fn execute_block(
 /// Builds a child of `parent_key` from `inline_items` and `contents`. Returns `None` if `chain` lacks the parent.
 pub(crate) fn assemble_child(
     chain: &Chain,
-    store: &impl Store,
+    table: &impl DuplicateTable,
     parent_key: BlockKey,
     time_ms: u64,
     inline_items: &[Item],
@@ -43,7 +43,7 @@ pub(crate) fn assemble_child(
 ) -> Fallible<Option<Assembly>> {
     let Some((_, parent)) = chain.find_state(parent_key) else { return Ok(None) };
     let ranges = Vec::from_iter(contents.iter().map(|content| &content.batches[..]));
-    let index = chain.build_index(parent_key, store);
+    let index = chain.build_index(parent_key, table);
     Ok(Some(assemble_block(parent, &index, time_ms, inline_items, &ranges)?))
 }
 
@@ -51,11 +51,11 @@ pub(crate) fn assemble_child(
 /// from its entry, or if the final state differs from `certified`.
 pub(crate) fn execute_certified_entries(
     ledger: &Ledger,
-    store: &impl Store,
+    table: &impl DuplicateTable,
     entries: &[Entry],
     certified: &LedgerCommitment,
 ) -> Fallible<ExecutedBlock> {
-    let (index, position) = (BranchIndex::from_store(store), ledger.get_size());
+    let (index, position) = (BranchIndex::from_store(table), ledger.get_size());
     let mut execution = Execution::new(ledger);
     execution.screen_batches(entries.iter().filter_map(Entry::as_batch), &index);
     for entry in entries {

@@ -49,7 +49,7 @@ pub enum RepairStep {
     Blocked,
 }
 
-/// Identifies a call of [`Store::request_sync`]. Later calls return greater values.
+/// Identifies a call of [`WriteAheadLog::request_sync`]. Later calls return greater values.
 pub type SyncId = u64;
 
 /// The replica's whole state at one point of the log.
@@ -75,11 +75,8 @@ pub struct Recovered {
     pub has_lost_data: bool,
 }
 
-/// A write-ahead log, the committed history and its indexes. Reads see all earlier writes at once.
-/// No method waits for a sync. `ProofSource` covers the leaves of all appended entries.
-///
-/// The history can have one gap, and damaged pages. A read that needs them fails with [`StoreError::Missing`].
-pub trait Store: ProofSource<Error = StoreError> {
+/// The records since the last checkpoint. No method waits for a sync.
+pub trait WriteAheadLog {
     /// Appends an opaque record of at most 16 MiB to the log.
     fn append_record(&mut self, record: Vec<u8>) -> Result<(), StoreError>;
 
@@ -97,6 +94,16 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// checkpoint, and the history, links and duplicate table before it, are durable.
     fn write_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), StoreError>;
 
+    /// Returns the age of the log's write in progress, or 0. That write may be one that no sync has requested.
+    fn measure_log_write_us(&self) -> u64 {
+        0
+    }
+}
+
+/// The committed entries and the epoch links. `ProofSource` covers the leaves of all appended entries.
+///
+/// The history can have one gap, and damaged pages. A read that needs them fails with [`StoreError::Missing`].
+pub trait History: ProofSource<Error = StoreError> {
     /// Appends committed entries, applies their `index_updates` in order, and records their settled UETRs.
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError>;
 
@@ -135,11 +142,6 @@ pub trait Store: ProofSource<Error = StoreError> {
         false
     }
 
-    /// Returns the age of the log's write in progress, or 0. That write may be one that no sync has requested.
-    fn measure_log_write_us(&self) -> u64 {
-        0
-    }
-
     /// Works on the repair of damaged pages for a few milliseconds.
     fn advance_repair(&mut self) -> Result<RepairStep, StoreError>;
 
@@ -166,6 +168,20 @@ pub trait Store: ProofSource<Error = StoreError> {
         Ok(EncodedEntries::from_entries(&self.read_entries(start, end, max_bytes)?))
     }
 
+    /// Returns true while reads of the archive fail without counting in [`Self::count_archive_timeouts`].
+    fn is_archive_hung(&self) -> bool {
+        false
+    }
+
+    /// Appends the link that closes the next epoch, starting with epoch 0.
+    fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError>;
+
+    /// Returns the appended link that closes `epoch`.
+    fn read_epoch_link(&self, epoch: u64) -> Result<EpochLink, StoreError>;
+}
+
+/// The batch ids and UETRs of the duplicate window. [`History::append_entries`] adds them.
+pub trait DuplicateTable {
     /// Returns the newest record for `key`. A record that is not live at the time of the newest
     /// entry may have been deleted.
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError>;
@@ -182,11 +198,6 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// Returns true for each batch whose id and UETRs certainly have no record. It reads no disk, so it may
     /// return false for any batch.
     fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool>;
-
-    /// Returns true while reads of the archive fail without counting in [`Self::count_archive_timeouts`].
-    fn is_archive_hung(&self) -> bool {
-        false
-    }
 
     /// Returns the hasher with which the store calls [`SignedBatch::get_table_keys`], so that another thread can call it first.
     fn get_key_hasher(&self) -> Option<TableKeyHasher> {
@@ -211,10 +222,9 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// Advances that restore by verified `entries` that start there. A repeated call of [`Self::restore_records`]
     /// continues after them.
     fn restore_fetched_records(&mut self, entries: &EncodedEntries) -> Result<(), StoreError>;
-
-    /// Appends the link that closes the next epoch, starting with epoch 0.
-    fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError>;
-
-    /// Returns the appended link that closes `epoch`.
-    fn read_epoch_link(&self, epoch: u64) -> Result<EpochLink, StoreError>;
 }
+
+/// One disk, whose checkpoints cover all three parts. Reads see all earlier writes at once.
+pub trait Store: WriteAheadLog + History + DuplicateTable {}
+
+impl<S: WriteAheadLog + History + DuplicateTable> Store for S {}

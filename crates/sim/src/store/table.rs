@@ -6,7 +6,7 @@ use meridel_types::{
     derive_index_updates, list_settled_uetrs,
 };
 
-/// A call of `Store::restore_records` on a history of `size` entries.
+/// A call of `DuplicateTable::restore_records` on a history of `size` entries.
 #[derive(Clone, Copy, Debug)]
 struct Reset {
     size: usize,

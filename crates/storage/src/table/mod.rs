@@ -259,7 +259,7 @@ impl Table {
         Ok(answers)
     }
 
-    /// As [`meridel_replica::Store::screen_batches`].
+    /// As [`meridel_replica::DuplicateTable::screen_batches`].
     pub fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
         let mut id_keys = Vec::with_capacity(batches.len());
         let (mut uetr_keys, mut uetr_ends) =

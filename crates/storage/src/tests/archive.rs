@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridel_replica::{RepairStep, Store, StoreError};
+use meridel_replica::{DuplicateTable, History, RepairStep, StoreError};
 use meridel_types::testing::TEST_TIME_MS;
 
 use super::{

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use meridel_replica::{RepairStep, Store, StoreError};
+use meridel_replica::{DuplicateTable, History, RepairStep, StoreError};
 use meridel_types::BatchKey;
 use rand::RngExt;
 

@@ -1,6 +1,6 @@
 //! The store against the reference, without faults other than restarts.
 
-use meridel_replica::{Checkpoint, Store};
+use meridel_replica::{Checkpoint, History, WriteAheadLog};
 use meridel_types::merkle::ProofSource;
 use proptest::{prelude::*, test_runner::RngSeed};
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use meridel_replica::{RepairStep, Store, StoreError, StoredRange};
+use meridel_replica::{History, RepairStep, StoreError, StoredRange};
 use meridel_types::merkle::{ProofSource, Tree};
 use rand::RngExt;
 

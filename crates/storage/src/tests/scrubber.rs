@@ -2,7 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
-use meridel_replica::Store;
+use meridel_replica::History;
 
 use super::{
     backup::create_backup,
