@@ -202,6 +202,14 @@ def test_no_receipt_means_unknown(ledger, start_node):
     assert raised.value.code == "halted"
 
 
+def test_cancelled_is_final_only_from_more_than_f_voters(ledger, start_node):
+    nodes = [start_node(refuse_with("cancelled")) for _ in range(2)]
+    with pytest.raises(meridel.UnknownResultError):
+        ledger.build_client(nodes[:1]).submit_batch(ledger.batch)
+    with pytest.raises(meridel.BatchCancelledError, match="never will"):
+        ledger.build_client(nodes).submit_batch(ledger.batch)
+
+
 def test_refuses_a_replayed_read(ledger, start_node):
     client = ledger.build_client([start_node(ledger.answer_with(ledger.old_read))], timeout=2)
     with pytest.raises(meridel.NoAnswerError, match="does not cover nonce"):

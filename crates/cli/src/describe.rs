@@ -3,8 +3,8 @@
 use meridel_client::LedgerStatus;
 use meridel_iso20022::format_amount;
 use meridel_types::{
-    Addresses, BankId, BatchResult, Currency, Decision, Entry, EntryBody, Genesis, Halt, Member, Membership,
-    MotionAction, Outcome, Transfer,
+    Addresses, BankId, Batch, BatchResult, Currency, Decision, Entry, EntryBody, Genesis, Halt, Member,
+    Membership, MotionAction, Outcome, Transfer,
 };
 use serde::Serialize;
 
@@ -134,15 +134,27 @@ pub fn describe_transfer(genesis: &Genesis, transfer: &Transfer) -> String {
     format!("{amount} to {}{reference}", transfer.creditor)
 }
 
+/// Describes a batch without transfers.
+fn describe_record(batch: &Batch) -> String {
+    let text = match &batch.withdrawal {
+        Some(withdrawal) if !withdrawal.message.is_empty() => "records a withdrawal",
+        Some(withdrawal) if withdrawal.min_ledger_size > 0 && batch.cancellation.is_none() => {
+            "revokes earlier signatures"
+        }
+        _ => "records a late refusal",
+    };
+    let cancelled = batch.cancellation.iter().flat_map(|cancellation| &cancellation.batches);
+    let ranges = cancelled
+        .map(|record| format!(", cancels {} for {} to {}", record.key, record.first_date, record.last_date));
+    ranges.fold(text.into(), |text, range| text + &range)
+}
+
 /// Returns one line.
 pub fn summarize_entry(genesis: &Genesis, position: u64, entry: &Entry) -> String {
     let body = match &entry.body {
         EntryBody::Batch { batch, result } => {
             let result = match result {
-                _ if batch.withdrawal.as_ref().is_some_and(|withdrawal| withdrawal.message.is_empty()) => {
-                    "records a late refusal".into()
-                }
-                _ if batch.withdrawal.is_some() => "records a withdrawal".into(),
+                BatchResult::Executed(_) if batch.transfers.is_empty() => describe_record(batch),
                 BatchResult::Executed(outcomes) => {
                     let settled_count =
                         outcomes.iter().filter(|outcome| **outcome == Outcome::Settled).count();
