@@ -283,6 +283,33 @@ tests:
           - exp_labels: { severity: critical, member: B001ZZT0 }
             exp_annotations:
               summary: "The batches of B001ZZT0 are refused until 00:00 UTC, or until a motion raises its allowance."
+  - interval: 1m
+    input_series:
+      - { series: meridel_frozen, values: 0x4 1x4 }
+      - { series: meridel_suspended, values: 0x4 1x4 }
+      - { series: 'meridel_member_suspended{member="B001ZZT0"}', values: 0x4 1x4 }
+    alert_rule_test:
+      - { alertname: MeridelBankFrozen, eval_time: 4m }
+      - { alertname: MeridelBankSuspended, eval_time: 4m }
+      - { alertname: MeridelMemberSuspended, eval_time: 4m }
+      - alertname: MeridelBankFrozen
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "This bank is frozen, so each of its transfers is rejected. If nobody meant that, its payment key is stolen."
+      - alertname: MeridelBankSuspended
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "This bank is suspended, so each transfer from or to it is rejected."
+      - alertname: MeridelMemberSuspended
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warning, member: B001ZZT0 }
+            exp_annotations:
+              summary: "B001ZZT0 is suspended, so payments to it are rejected."
   # The count rises faster than it falls: newly found damage outpaces the repair.
   - interval: 1m
     input_series:

@@ -128,6 +128,21 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Ledger time is ahead, because the voters' clocks are or were. Payments and motions expire. Run `meridel doctor`."
+      - alert: MeridelBankFrozen
+        expr: meridel_frozen == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "This bank is frozen, so each of its transfers is rejected. If nobody meant that, its payment key is stolen."
+      - alert: MeridelBankSuspended
+        expr: meridel_suspended == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "This bank is suspended, so each transfer from or to it is rejected."
+      - alert: MeridelMemberSuspended
+        expr: meridel_member_suspended == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.member }} is suspended, so payments to it are rejected."
       - alert: MeridelAllowanceHalfUsed
         expr: meridel_allowance_used_bytes / meridel_allowance_daily_bytes >= 0.5 < 1
         labels: { severity: warning }

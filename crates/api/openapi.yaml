@@ -322,7 +322,7 @@ components:
     Outcome:
       type: string
       enum: [settled, insufficient_funds, unknown_creditor, unknown_currency, unknown_account,
-        balance_overflow, atomic_batch_rejected, duplicate_uetr, repeated_uetr]
+        balance_overflow, atomic_batch_rejected, duplicate_uetr, repeated_uetr, debtor_frozen, member_suspended]
     BatchResult:
       oneOf:
         - { type: string, enum: [conflict, expired] }
@@ -562,6 +562,15 @@ components:
       properties:
         bank: { $ref: "#/components/schemas/BankId" }
         accounts: { type: array, items: { $ref: "#/components/schemas/Account" } }
+        controls: { $ref: "#/components/schemas/Controls" }
+    Controls:
+      description: Present only for a frozen or suspended member.
+      type: object
+      additionalProperties: false
+      required: [freeze_position, is_suspended]
+      properties:
+        freeze_position: { type: [integer, "null"], minimum: 0 }
+        is_suspended: { type: boolean }
     LeafPath:
       type: object
       additionalProperties: false
@@ -881,6 +890,47 @@ components:
                 bank: { $ref: "#/components/schemas/BankId" }
                 voting_key: { $ref: "#/components/schemas/ProvenVotingKey" }
                 epoch: { type: integer, minimum: 0 }
+        - type: object
+          required: [freeze]
+          maxProperties: 1
+          properties:
+            freeze:
+              type: object
+              additionalProperties: false
+              required: [bank]
+              properties:
+                bank: { $ref: "#/components/schemas/BankId" }
+        - type: object
+          required: [unfreeze]
+          maxProperties: 1
+          properties:
+            unfreeze:
+              type: object
+              additionalProperties: false
+              required: [bank, position]
+              properties:
+                bank: { $ref: "#/components/schemas/BankId" }
+                position: { type: integer, minimum: 0 }
+        - type: object
+          required: [suspend]
+          maxProperties: 1
+          properties:
+            suspend:
+              type: object
+              additionalProperties: false
+              required: [bank]
+              properties:
+                bank: { $ref: "#/components/schemas/BankId" }
+        - type: object
+          required: [reinstate]
+          maxProperties: 1
+          properties:
+            reinstate:
+              type: object
+              additionalProperties: false
+              required: [bank]
+              properties:
+                bank: { $ref: "#/components/schemas/BankId" }
     Motion:
       type: object
       additionalProperties: false
@@ -1050,7 +1100,7 @@ components:
     Overview:
       type: object
       additionalProperties: false
-      required: [name, currencies, halt_reason, next_step, available_voter_count, unavailable_voters, waiting_entry_count, problems, status]
+      required: [name, currencies, halt_reason, next_step, available_voter_count, unavailable_voters, waiting_entry_count, restricted_members, problems, status]
       properties:
         name: { type: string }
         currencies: { type: array, items: { $ref: "#/components/schemas/CurrencyDefinition" } }
@@ -1059,5 +1109,6 @@ components:
         available_voter_count: { type: integer, minimum: 0 }
         unavailable_voters: { type: object, additionalProperties: { type: string }, description: "The cause as text, by BIC." }
         waiting_entry_count: { type: integer, minimum: 0, description: The status's mempool_count without the reads. }
+        restricted_members: { type: object, additionalProperties: { $ref: "#/components/schemas/Controls" }, description: "The frozen and suspended members, by BIC." }
         problems: { type: array, items: { $ref: "#/components/schemas/Problem" } }
         status: { $ref: "#/components/schemas/NodeStatus" }

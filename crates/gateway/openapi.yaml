@@ -143,8 +143,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [bank, ledger_size, accounts]
+                required: [bank, ledger_size, accounts, is_frozen, freeze_position, is_suspended]
                 properties:
+                  is_frozen: { type: boolean }
+                  freeze_position: { type: [integer, "null"] }
+                  is_suspended: { type: boolean }
                   bank: { type: string }
                   ledger_size: { type: integer }
                   accounts:

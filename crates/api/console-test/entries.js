@@ -150,6 +150,14 @@ async function testExclusions(cluster, ui) {
   await ui.page.unrouteAll({ behavior: "ignoreErrors" });
 }
 
+async function testControls(cluster, ui) {
+  for (const action of ["suspend", "freeze"]) await cluster.passMotion("", action, "B001ZZT0");
+  await ui.waitForText("#members li", /frozen at position \d+suspended/);
+  for (const text of ["This bank is frozen", "This bank is suspended", "freeze the debits of B001ZZT0", "suspend the debits and credits of B001ZZT0"]) {
+    await ui.waitForText("body", text);
+  }
+}
+
 export async function testEntries(cluster, ui) {
   await ui.waitForFigures({ epoch: 0, "voter-count": 5, "fault-bound": 1, quorum: 4, "exclusions-left": 1, phase: "voting" });
   assert.equal(await ui.page.locator("#members li").count(), 5);
@@ -161,5 +169,6 @@ export async function testEntries(cluster, ui) {
   await testMotions(cluster, ui);
   await testRareDecisions(ui);
   await testExclusions(cluster, ui);
+  await testControls(cluster, ui);
   assert.equal(await ui.page.locator("main img").count(), 0);
 }

@@ -41,6 +41,10 @@ const ACTION_FORMATTERS = {
       ? `withdraw ${formatAmount(amount.slice(1), currency)} from ${bank}`
       : `fund ${bank} with ${formatAmount(amount, currency)}`,
   change_limit: ({ bank, currency, credit_limit }) => `set the credit limit of ${bank} to ${formatAmount(credit_limit, currency)}`,
+  freeze: ({ bank }) => `freeze the debits of ${bank}`,
+  unfreeze: ({ bank, position }) => `end the freeze of ${bank} from position ${position}`,
+  suspend: ({ bank }) => `suspend the debits and credits of ${bank}`,
+  reinstate: ({ bank }) => `end the suspension of ${bank}`,
   upgrade_rules: ({ version }) => `start version ${version} of the ledger's rules`,
   change_allowance: ({ bank, daily_bytes }) =>
     `set the daily allowance of ${bank ?? "every bank without its own"} to ${formatBytes(daily_bytes)}`,

@@ -4,7 +4,7 @@ import { createButton, createElement, createNote, formatBytes, formatName, forma
 import { createEntryList } from "./entries.js";
 
 /** Returns the tone and the lines of a member: its role and its node's state, then any exclusion's cause and time. */
-function describeMember({ bank, is_voter, state, round_trip_us }, { status, unavailable_voters }, history) {
+function describeMember({ bank, is_voter, state, round_trip_us }, { status, unavailable_voters, restricted_members }, history) {
   const isExcluded = status.excluded.includes(bank);
   const refusal = status.halt?.refusals.find((refusal) => refusal.bank === bank);
   const isHealthy = state === (is_voter ? "voting" : "observing");
@@ -15,6 +15,9 @@ function describeMember({ bank, is_voter, state, round_trip_us }, { status, unav
   if (bank === status.bank) details.push("this node");
   else if (isHealthy && round_trip_us !== null) details.push(`${formatNumber(round_trip_us / 1000)} ms`);
   const lines = [details.join(" · ")];
+  const controls = restricted_members[bank];
+  if (controls && controls.freeze_position !== null) lines.push(`frozen at position ${controls.freeze_position}`);
+  if (controls?.is_suspended) lines.push("suspended");
   const decision = refusal
     ? history.decisions.get(refusal.position)
     : isExcluded && history.listDecisions(bank).find(({ excluded }) => excluded.includes(bank));
@@ -22,7 +25,7 @@ function describeMember({ bank, is_voter, state, round_trip_us }, { status, unav
   // A member without a vote need not run a node.
   const isWithoutNode = !is_voter && state === "disconnected";
   const healthyTone = { leader: "accent", voter: "good", observer: "neutral" }[role];
-  return { tone: isExcluded || refusal ? "danger" : isHealthy || isWithoutNode ? healthyTone : "warning", lines };
+  return { tone: isExcluded || refusal || controls ? "danger" : isHealthy || isWithoutNode ? healthyTone : "warning", lines };
 }
 
 function describeHistory(bank, status, history) {

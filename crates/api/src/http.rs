@@ -309,6 +309,7 @@ async fn get_overview(caller: Authorized) -> HttpResult<Json<Value>> {
         "available_voter_count": status.count_available_voters(),
         "unavailable_voters": BTreeMap::from_iter(status.describe_unavailable_voters()),
         "waiting_entry_count": status.mempool_count.saturating_sub(status.local.read_marker_count),
+        "restricted_members": status.local.restricted_members,
         "problems": problems,
         "status": status,
     })))

@@ -6,7 +6,7 @@ use std::{
 };
 
 use meridel_types::{
-    Allowance, ErrorCode,
+    Allowance, Controls, ErrorCode,
     api::{FlagList, MemberState, NodePhase, NodeStatus, PeerStatus, Request},
 };
 use prometheus_client::{
@@ -203,6 +203,16 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ("halted", "1 while a refused exclusion halts the ledger", status.halt.is_some().into()),
         ("excluded_members", "Members that lost their vote", status.excluded.len() as u64),
         ("excluded", "1 if this node's bank lost its vote", status.excluded.contains(&status.bank).into()),
+        (
+            "frozen",
+            "1 while this node's bank has frozen its debits",
+            status.get_controls(status.bank).is_frozen().into(),
+        ),
+        (
+            "suspended",
+            "1 while this node's bank is suspended",
+            status.get_controls(status.bank).is_suspended.into(),
+        ),
         ("leader", "1 if this node leads the current view", (status.leader == status.bank).into()),
         ("data_loss", "1 while this node knows that it lost data", status.data_loss_id.is_some().into()),
         (
@@ -278,6 +288,14 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         "How far a wrong clock is ahead of the voters' median, or 0",
         build_gauges(clock_errors),
     );
+    let mut register_controls = |name, help, is_set: fn(&Controls) -> bool| {
+        let banks = status.peers.iter().map(|peer| peer.bank).chain([status.bank]);
+        let values =
+            banks.map(|bank| ([("member", Label(bank))], f64::from(is_set(&status.get_controls(bank)))));
+        registry.register(name, help, build_gauges(values));
+    };
+    register_controls("member_frozen", "1 for a member that has frozen its debits", Controls::is_frozen);
+    register_controls("member_suspended", "1 for a suspended member", |controls| controls.is_suspended);
     let phases =
         PHASES.map(|phase| ([("phase", Label(serde_json::json!(phase)))], f64::from(phase == status.phase)));
     registry.register("phase", "1 for this node's phase", build_gauges(phases));

@@ -97,6 +97,12 @@ pub fn describe_action(genesis: &Genesis, action: &MotionAction) -> String {
         &MotionAction::ChangeLimit { bank, currency, credit_limit } => {
             format!("set the credit limit of {bank} to {}", format_money(genesis, currency, credit_limit))
         }
+        MotionAction::Freeze { bank } => format!("freeze the debits of {bank}"),
+        MotionAction::Unfreeze { bank, position } => {
+            format!("end the freeze of {bank} from position {position}")
+        }
+        MotionAction::Suspend { bank } => format!("suspend the debits and credits of {bank}"),
+        MotionAction::Reinstate { bank } => format!("end the suspension of {bank}"),
         MotionAction::UpgradeRules { version } => format!("start version {version} of the ledger's rules"),
         MotionAction::ChangeAllowance { bank, daily_bytes } => {
             let owner = bank.map_or("every bank without its own".into(), |bank| bank.to_string());

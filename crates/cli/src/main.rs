@@ -14,6 +14,7 @@ mod failover;
 mod failure;
 mod files;
 mod flag;
+mod freeze;
 mod gateway;
 mod genesis;
 mod history;
@@ -95,6 +96,10 @@ enum Command {
     /// Propose, inspect, approve and submit changes of members, keys and accounts
     #[command(subcommand)]
     Motion(motion::MotionCommand),
+    /// Stop the own bank's debits at once, without a quorum
+    Freeze(freeze::FreezeArguments),
+    /// End the own bank's freeze, with its governance key
+    Unfreeze(freeze::FreezeArguments),
     /// Move a bank's vote to a standby node with its own keys
     #[command(subcommand)]
     Failover(failover::FailoverCommand),
@@ -187,6 +192,8 @@ async fn run_tool(command: Command, output: &Output) -> Result<()> {
         Command::Index(arguments) => index::update_index(arguments, output).await,
         Command::Audit(arguments) => audit::run_audit(arguments, output).await,
         Command::Motion(command) => motion::run_command(command, output).await,
+        Command::Freeze(arguments) => freeze::change_freeze(arguments, true, output).await,
+        Command::Unfreeze(arguments) => freeze::change_freeze(arguments, false, output).await,
         Command::Failover(command) => failover::run_command(command, output).await,
         Command::Flag(command) => flag::run_command(command, output).await,
         Command::Proof(command) => proof::run_command(command, output).await,

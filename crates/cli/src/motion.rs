@@ -19,7 +19,10 @@ use serde::Serialize;
 use crate::{
     approval::{ApproveArguments, read_approvals, write_approval},
     connect::{CallArguments, ClientArguments, refresh_members},
-    describe::{describe_action, describe_member, format_banks, format_name, format_time, summarize_entry},
+    describe::{
+        describe_action, describe_member, format_banks, format_money, format_name, format_time,
+        summarize_entry,
+    },
     failure::SubmitFailure,
     files::{OutputFile, create_json, read_json},
     motion_action::ActionArguments,
@@ -210,6 +213,9 @@ fn approve_motion(arguments: &ApproveArguments, output: &Output) -> Result<()> {
 #[derive(Serialize)]
 pub struct Tally {
     quorum: usize,
+    /// The bank whose approval alone counts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sole_approver: Option<BankId>,
     approved: Vec<BankId>,
     /// Not voters, or not signed with the bank's current governance key.
     ignored: Vec<BankId>,
@@ -218,13 +224,17 @@ pub struct Tally {
 impl Tally {
     pub fn new(read: &VerifiedRead, motion: &Motion, approvals: &[Approval]) -> Self {
         let digest = motion.compute_digest();
-        let mut tally =
-            Self { quorum: read.membership.get_quorum(), approved: Vec::new(), ignored: Vec::new() };
+        let sole_approver = motion.action.find_sole_approver();
+        let quorum = sole_approver.map_or(read.membership.get_quorum(), |_| 1);
+        let mut tally = Self { quorum, sole_approver, approved: Vec::new(), ignored: Vec::new() };
         for Approval { bank, signature } in approvals {
             let record = read.members.iter().find(|record| record.member.bank == *bank);
             let is_valid = record.is_some_and(|record| {
-                record.status == MemberStatus::Voter
-                    && record.member.governance_key.key.verify(&digest, signature)
+                sole_approver.map_or(record.status == MemberStatus::Voter, |approver| approver == *bank)
+                    && motion
+                        .action
+                        .list_approval_keys(&record.member)
+                        .any(|key| key.verify(&digest, signature))
             });
             if is_valid { &mut tally.approved } else { &mut tally.ignored }.push(*bank);
         }
@@ -236,6 +246,10 @@ impl Tally {
     }
 
     pub fn describe(&self) -> String {
+        if let Some(bank) = self.sole_approver {
+            let state = if self.has_quorum() { "is valid" } else { "is missing or invalid" };
+            return format!("only the approval of {bank} counts, and it {state}");
+        }
         let mut text = format!("{} valid approvals, and the quorum is {}", self.approved.len(), self.quorum);
         if !self.ignored.is_empty() {
             let banks = format_banks(self.ignored.iter().copied());
@@ -325,6 +339,38 @@ async fn find_warning(client: &Client, read: &VerifiedRead, action: &MotionActio
     }
 }
 
+/// Says what an exclusion or a lower limit leaves in place, and why a freeze or an unfreeze will be refused.
+async fn find_account_warning(client: &Client, action: &MotionAction) -> Option<String> {
+    let (MotionAction::Exclude { bank }
+    | MotionAction::ChangeLimit { bank, .. }
+    | MotionAction::Freeze { bank }
+    | MotionAction::Unfreeze { bank, .. }) = *action
+    else {
+        return None;
+    };
+    let read = match client.read_state(Some(bank), false).await {
+        Ok(read) => read,
+        Err(error) => return Some(format!("the accounts of {bank} cannot be read: {error}")),
+    };
+    match *action {
+        MotionAction::Exclude { .. } if !read.controls.is_suspended => Some(format!(
+            "an exclusion takes only the vote: {bank} can still pay and be paid. For a default, pass the motion `suspend {bank}`"
+        )),
+        MotionAction::ChangeLimit { currency, credit_limit, .. } => {
+            let balance = read.find_account(bank, currency).ok()?.balance;
+            (i128::from(balance) < -i128::from(credit_limit)).then(|| format!(
+                "the balance of {bank} is {}, which is below the new limit; that debt stays, and the account pays nothing until it is within the limit",
+                format_money(client.get_genesis(), currency, balance)
+            ))
+        }
+        MotionAction::Freeze { .. } if read.controls.is_frozen() => Some(format!("{bank} is already frozen")),
+        MotionAction::Unfreeze { position, .. } if read.controls.freeze_position != Some(position) => {
+            Some(format!("{bank} has no freeze from position {position} in force"))
+        }
+        _ => None,
+    }
+}
+
 /// A node answers a retry with the original receipt before it counts the approvals. Without any, nothing can be ordered.
 async fn find_motion_receipt(client: &Client, motion: &Motion) -> Result<Option<Receipt>, ClientError> {
     match client.submit_motion(&SignedMotion { motion: motion.clone(), approvals: Vec::new() }).await {
@@ -371,6 +417,7 @@ async fn inspect_motion(arguments: InspectArguments, output: &Output) -> Result<
         Err(error) => report.warnings.push(format!("it is unknown whether the motion has executed: {error}")),
     }
     report.warnings.extend(find_warning(&client, &read, &motion.action).await);
+    report.warnings.extend(find_account_warning(&client, &motion.action).await);
     report.warnings.extend(check_next_voting_key(&client, &read, &motion.action).await);
     report.warnings.extend(compare_with_record(&read, &motion.action));
     report.print(client.get_genesis(), output)
@@ -382,8 +429,15 @@ async fn submit_motion(arguments: SubmitArguments, output: &Output) -> Result<()
     let motion = read_motion(&arguments.file, client.get_genesis())?;
     let approvals = read_approvals(&arguments.approvals, motion.compute_digest())?;
     // The tally is not checked first: a motion that has executed may have changed it.
-    let result = client.submit_motion(&SignedMotion { motion, approvals }).await;
-    report_decision(&client, result, receipt_file, output).await
+    let signed = SignedMotion { motion, approvals };
+    report_decision(&client, client.submit_motion(&signed).await, receipt_file, output).await?;
+    let action = &signed.motion.action;
+    if action.find_sole_approver().is_none()
+        && let Some(warning) = find_account_warning(&client.with_timeout(CANDIDATE_TIMEOUT), action).await
+    {
+        print_note(&format!("warning: {warning}"));
+    }
+    Ok(())
 }
 
 pub fn explain_unknown_result(result: Result<Receipt, ClientError>) -> Result<Receipt> {

@@ -34,7 +34,7 @@ pub struct AccountArguments {
 
 #[derive(Subcommand)]
 pub enum ActionArguments {
-    /// Take a bank's vote. Halts the ledger if fewer than 3f + 1 voters would remain
+    /// Take a bank's vote, but not its payments. Halts the ledger if fewer than 3f + 1 voters would remain
     Exclude(BankArgument),
     /// Withdraw a refused exclusion that a motion asked for
     WithdrawExclusion(BankArgument),
@@ -57,6 +57,19 @@ pub enum ActionArguments {
     Fund(AccountArguments),
     /// Set the credit limit of an account, opening it if needed
     ChangeLimit(AccountArguments),
+    /// Stop a bank's debits. Needs only that bank's approval
+    Freeze(BankArgument),
+    /// End a bank's freeze. Needs only that bank's approval
+    Unfreeze {
+        #[command(flatten)]
+        bank: BankArgument,
+        /// The `freeze_position` that `meridel balance` shows
+        position: u64,
+    },
+    /// Stop a member's debits and credits, as after a default. It keeps its vote
+    Suspend(BankArgument),
+    /// End a member's suspension
+    Reinstate(BankArgument),
     /// Set how many bytes of batches a bank may add to the history each day
     ChangeAllowance {
         /// Without it, the motion applies to every bank that has no allowance of its own
@@ -150,6 +163,12 @@ impl ActionArguments {
                     .ok()
                     .context("a credit limit cannot be negative")?,
             },
+            Self::Freeze(BankArgument { bank }) => MotionAction::Freeze { bank },
+            Self::Unfreeze { bank: BankArgument { bank }, position } => {
+                MotionAction::Unfreeze { bank, position }
+            }
+            Self::Suspend(BankArgument { bank }) => MotionAction::Suspend { bank },
+            Self::Reinstate(BankArgument { bank }) => MotionAction::Reinstate { bank },
             Self::ChangeAllowance { bank, daily_mib } => {
                 MotionAction::ChangeAllowance { bank, daily_bytes: u64::from(daily_mib) << 20 }
             }

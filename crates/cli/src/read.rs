@@ -40,7 +40,14 @@ pub async fn show_balance(arguments: BalanceArguments, output: &Output) -> Resul
     output.print_result(&balance, || {
         let amount = format_money(client.get_genesis(), balance.currency, balance.balance);
         let limit = format_money(client.get_genesis(), balance.currency, balance.credit_limit);
-        format!("{}: {amount} (credit limit {limit}, ledger size {})", balance.bank, balance.ledger_size)
+        let freeze = balance
+            .freeze_position
+            .map_or(String::new(), |position| format!("; FROZEN since position {position}"));
+        let suspension = if balance.is_suspended { "; SUSPENDED" } else { "" };
+        format!(
+            "{}: {amount} (credit limit {limit}, ledger size {}){freeze}{suspension}",
+            balance.bank, balance.ledger_size
+        )
     })?;
     refresh_members(&client).await;
     Ok(())

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    Account, BankId, Certificate, Currency, ErrorCode, Halt, Hash, LedgerCommitment, MemberRecord,
+    Account, BankId, Certificate, Controls, Currency, ErrorCode, Halt, Hash, LedgerCommitment, MemberRecord,
     Membership, Nonce, ReadQuery,
     api::{Request, Response},
     health::MAX_LEDGER_LEAD_MS,
@@ -23,6 +23,8 @@ pub struct VerifiedRead {
     pub halt: Option<Halt>,
     /// Empty unless the read named a bank.
     pub accounts: Vec<Account>,
+    /// Those of the bank that the read named.
+    pub controls: Controls,
     /// Empty unless the read asked for them.
     pub members: Vec<MemberRecord>,
 }
@@ -34,6 +36,10 @@ pub struct Balance {
     /// In minor units.
     pub balance: i64,
     pub credit_limit: u64,
+    pub is_frozen: bool,
+    /// The position of the freeze in force.
+    pub freeze_position: Option<u64>,
+    pub is_suspended: bool,
     pub ledger_size: u64,
     pub epoch: u64,
 }
@@ -118,6 +124,7 @@ impl Client {
                 ledger: header.ledger,
                 certificate,
                 halt: proof.state.halt,
+                controls: proof.accounts.as_ref().map_or_else(Controls::default, |(leaf, _)| leaf.controls),
                 accounts: proof.accounts.map_or_else(Vec::new, |(leaf, _)| leaf.accounts),
                 members: proof.members.unwrap_or_default(),
             })
@@ -163,6 +170,9 @@ impl Client {
             currency,
             balance: account.balance,
             credit_limit: account.credit_limit,
+            is_frozen: read.controls.is_frozen(),
+            freeze_position: read.controls.freeze_position,
+            is_suspended: read.controls.is_suspended,
             ledger_size: read.ledger.size,
             epoch: read.membership.get_epoch(),
         })

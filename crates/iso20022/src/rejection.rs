@@ -40,6 +40,8 @@ pub enum Reason {
     WrongCount,
     WrongSum,
     UnknownAccount,
+    DebtorFrozen,
+    MemberSuspended,
     Expired,
     /// The value date or the earliest settlement time has not come.
     FutureSettlementDate,
@@ -72,6 +74,7 @@ impl Reason {
             Self::WrongCount => "AM18",
             Self::WrongSum => "AM10",
             Self::UnknownAccount => "AC01",
+            Self::DebtorFrozen | Self::MemberSuspended => "AC06",
             Self::Expired => "TM01",
             Self::InconsistentTimes => "DT01",
             Self::FutureSettlementDate => "DT04",

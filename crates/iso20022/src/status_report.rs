@@ -51,6 +51,8 @@ impl PaymentStatus {
             }
             // The ledger compares only the UETR, so it cannot tell that this is the same payment.
             Outcome::DuplicateUetr => (Reason::RepeatedIdentifier, "a transfer with this UETR has settled"),
+            Outcome::DebtorFrozen => (Reason::DebtorFrozen, "the debtor has frozen its debits"),
+            Outcome::MemberSuspended => (Reason::MemberSuspended, "the debtor or the creditor is suspended"),
             Outcome::RepeatedUetr => (Reason::Other, "the UETR occurs twice in the atomic batch"),
         };
         Self::Rejected { reason, detail: detail.into() }

@@ -1,7 +1,7 @@
 //! Balances, credit limits and transfers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{Account, BankAccounts, BankId, Currency, MotionRejection, Outcome, merkle};
+use meridel_types::{Account, BankAccounts, BankId, Controls, Currency, MotionRejection, Outcome, merkle};
 
 /// The accounts of every member, by member index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -9,11 +9,19 @@ pub(crate) struct Accounts(Vec<BankAccounts>);
 
 impl Accounts {
     pub fn add_member(&mut self, bank: BankId) {
-        self.0.push(BankAccounts { bank, accounts: Vec::new() });
+        self.0.push(BankAccounts::new(bank, Vec::new()));
     }
 
     pub fn get_members(&self) -> &[BankAccounts] {
         &self.0
+    }
+
+    pub fn get_controls(&self, member_index: usize) -> Controls {
+        self.0[member_index].controls
+    }
+
+    pub fn edit_controls(&mut self, member_index: usize) -> &mut Controls {
+        &mut self.0[member_index].controls
     }
 
     pub fn build_tree(&self) -> merkle::Tree {

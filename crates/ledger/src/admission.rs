@@ -54,6 +54,14 @@ fn require(condition: bool, code: ErrorCode, build_message: impl FnOnce() -> Str
     if condition { Ok(()) } else { Err(code.with(build_message())) }
 }
 
+fn check_approval_order(approvals: &[Approval]) -> Result<(), Error> {
+    let is_canonical =
+        approvals.len() <= MAX_MEMBER_COUNT && approvals.is_sorted_by(|left, right| left.bank < right.bank);
+    require(is_canonical, ErrorCode::InvalidMotion, || {
+        format!("approvals must be strictly ascending by bank, and at most {MAX_MEMBER_COUNT}")
+    })
+}
+
 /// Checks the limits and the proofs of possession, which depend on no ledger state.
 pub fn validate_motion(motion: &Motion, scheme: SignatureScheme) -> Result<(), Error> {
     require((1..=MOTION_VERSION).contains(&motion.version), ErrorCode::UnsupportedVersion, || {
@@ -65,7 +73,11 @@ pub fn validate_motion(motion: &Motion, scheme: SignatureScheme) -> Result<(), E
     match &motion.action {
         MotionAction::Exclude { .. }
         | MotionAction::WithdrawExclusion { .. }
-        | MotionAction::ChangeAllowance { .. } => Ok(()),
+        | MotionAction::ChangeAllowance { .. }
+        | MotionAction::Freeze { .. }
+        | MotionAction::Unfreeze { .. }
+        | MotionAction::Suspend { .. }
+        | MotionAction::Reinstate { .. } => Ok(()),
         MotionAction::UpgradeRules { .. } => {
             Err(ErrorCode::InvalidMotion.with("only the nodes start a new version of the rules"))
         }
@@ -350,11 +362,45 @@ impl Ledger {
                 || format!("the motion is limited to epoch {epoch}, which is not open"),
             )?;
         }
-        self.verify_approvals(&digest, &signed.approvals)?;
+        match motion.action.find_sole_approver() {
+            Some(bank) => self.check_own_motion(signed, &digest, bank, time_ms)?,
+            None => self.verify_approvals(&digest, &signed.approvals)?,
+        }
         let input_digest = Hash::digest_value("meridel/verified-motion/1", motion);
         Ok(self
             .verifications
             .verify_once(input_digest, || validate_motion(motion, self.genesis.signature_scheme))?)
+    }
+
+    /// Checks a motion that only `bank` approves, whether or not it is a voter.
+    fn check_own_motion(
+        &self,
+        signed: &SignedMotion,
+        digest: &Hash,
+        bank: BankId,
+        time_ms: u64,
+    ) -> Result<(), Error> {
+        let SignedMotion { motion, approvals } = signed;
+        check_approval_order(approvals)?;
+        // No quorum vouches for the size of this entry.
+        require(approvals.len() <= self.get_members().len(), ErrorCode::InvalidMotion, || {
+            "the motion has more approvals than the ledger has members".into()
+        })?;
+        let index = self.registry.find_member_index(bank).filter(|&index| {
+            let mut keys = motion.action.list_approval_keys(&self.get_members()[index].member);
+            let approval = approvals.iter().find(|approval| approval.bank == bank);
+            approval.is_some_and(|approval| keys.any(|key| key.verify(digest, &approval.signature)))
+        });
+        let index = index.ok_or_else(|| {
+            ErrorCode::InsufficientApprovals.with(format!("the motion needs the approval of the member {bank}, with its current governance key, or for a freeze its payment key"))
+        })?;
+        self.rules.get_state().map_or(Ok(()), |state| {
+            state.extension.unfreeze_counts.check_action(
+                &motion.action,
+                self.accounts.get_controls(index),
+                time_ms,
+            )
+        })
     }
 
     /// Returns the position of the executed motion with `digest`, while the state remembers it.
@@ -364,11 +410,7 @@ impl Ledger {
 
     /// Requires valid approvals from a quorum of the voters in force, and ignores all others.
     pub fn verify_approvals(&self, digest: &Hash, approvals: &[Approval]) -> Result<(), Error> {
-        let is_canonical = approvals.len() <= MAX_MEMBER_COUNT
-            && approvals.is_sorted_by(|left, right| left.bank < right.bank);
-        require(is_canonical, ErrorCode::InvalidMotion, || {
-            format!("approvals must be strictly ascending by bank, and at most {MAX_MEMBER_COUNT}")
-        })?;
+        check_approval_order(approvals)?;
         let is_valid = |approval: &&Approval| {
             self.membership.find_index(approval.bank).is_some()
                 && self.find_member(approval.bank).is_some_and(|record| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridel_types::{BatchResult, Outcome, SignedBatch, Transfer, compute_uetr_end_day};
 
-use crate::{BatchIndex, BatchRecords, Ledger, index::UetrKey, rules::Rules};
+use crate::{BatchIndex, BatchRecords, Ledger, controls::find_blocked_outcome, index::UetrKey, rules::Rules};
 
 impl Ledger {
     /// Executes a batch that passed `check_batch`, and adds the UETRs that it settles to `records`.
@@ -67,19 +67,24 @@ impl Ledger {
         let mut were_settled = were_settled.into_iter();
         let (accounts, end_day) = (Arc::make_mut(&mut self.accounts), compute_uetr_end_day(self.time_ms));
         let (mut outcomes, mut replaced) = (Vec::with_capacity(batch.transfers.len()), Vec::new());
+        let debtor_controls = accounts.get_controls(debtor);
         for transfer in &batch.transfers {
             let key = transfer.uetr.map(|uetr| UetrKey::new(batch.debtor, uetr));
-            let outcome = match (key, self.registry.find_member_index(transfer.creditor)) {
-                (Some(_), _) if were_settled.next() == Some(true) => Outcome::DuplicateUetr,
-                (Some(key), _) if is_checked && records.has_settled_uetr(key, self.time_ms) => {
+            let creditor = self.registry.find_member_index(transfer.creditor);
+            let blocked =
+                find_blocked_outcome(debtor_controls, creditor.map(|index| accounts.get_controls(index)));
+            let outcome = match (key, blocked, creditor) {
+                (Some(_), ..) if were_settled.next() == Some(true) => Outcome::DuplicateUetr,
+                (Some(key), ..) if is_checked && records.has_settled_uetr(key, self.time_ms) => {
                     if is_atomic {
                         Outcome::RepeatedUetr
                     } else {
                         Outcome::DuplicateUetr
                     }
                 }
-                (_, None) => Outcome::UnknownCreditor,
-                (_, Some(creditor)) => {
+                (_, Some(outcome), _) => outcome,
+                (.., None) => Outcome::UnknownCreditor,
+                (.., Some(creditor)) => {
                     match accounts.apply_transfer(debtor, creditor, transfer.currency, transfer.amount) {
                         Outcome::UnknownAccount
                             if self.genesis.find_exponent(transfer.currency).is_none() =>

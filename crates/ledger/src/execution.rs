@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use meridel_types::{
-    BatchKey, BatchRecord, Decision, Entry, EntryBody, ExclusionCause, ExecutedEntry, Hash, Item, KeyRole,
-    Motion, MotionAction, SignedBatch,
+    BatchKey, BatchRecord, Decision, Entry, EntryBody, ExclusionCause, ExecutedEntry, Hash, Item, Motion,
+    MotionAction, SignedBatch,
 };
 
 use crate::{
@@ -231,10 +231,8 @@ impl Ledger {
         });
         if let Rules::Versioned { state, .. } = Arc::make_mut(&mut self.rules) {
             state.set_policy(policy);
-            if let (MotionAction::ReplaceKey { bank, role: KeyRole::Payment, .. }, Decision::Applied { .. }) =
-                (&motion.action, &decision)
-            {
-                state.extension.cancellations.edit_value().delete_coarse_records(*bank);
+            if matches!(decision, Decision::Applied { .. }) {
+                state.extension.record_applied_motion(&motion.action, time_ms);
             }
         }
         decision

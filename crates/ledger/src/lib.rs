@@ -8,6 +8,7 @@ mod admission;
 mod allowance;
 mod batches;
 mod cancellations;
+mod controls;
 mod execution;
 mod governance;
 mod hashed;

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use meridel_types::{
-    BankId, Currency, Decision, ExclusionCause, Genesis, KeyRole, MAX_MEMBER_COUNT, Member, MemberRecord,
-    MemberStatus, MotionAction, MotionRejection, ProvenVotingKey, RuleSet, VotingKey,
+    BankId, Controls, Currency, Decision, ExclusionCause, Genesis, KeyRole, MAX_MEMBER_COUNT, Member,
+    MemberRecord, MemberStatus, MotionAction, MotionRejection, ProvenVotingKey, RuleSet, VotingKey,
 };
 
 use crate::{
@@ -83,6 +83,10 @@ impl MotionExecutor<'_> {
                 self.policy.default_daily_bytes = daily_bytes;
             }
             &MotionAction::ResetTime { from_ms, to_ms } => self.reset_time(from_ms, to_ms)?,
+            &MotionAction::Freeze { bank } => self.edit_controls(bank)?.freeze_position = Some(self.position),
+            &MotionAction::Unfreeze { bank, .. } => self.edit_controls(bank)?.freeze_position = None,
+            &MotionAction::Suspend { bank } => self.edit_controls(bank)?.is_suspended = true,
+            &MotionAction::Reinstate { bank } => self.edit_controls(bank)?.is_suspended = false,
             MotionAction::UpgradeRules { .. } => unreachable!("execute_motion handles an upgrade"),
         }
         Ok(Decision::Applied { excluded: self.governance.apply_refused_exclusions(self.position) })
@@ -90,6 +94,11 @@ impl MotionExecutor<'_> {
 
     fn find_member(&self, bank: BankId) -> Result<usize, MotionRejection> {
         self.governance.find_member_index(bank).ok_or(MotionRejection::UnknownBank)
+    }
+
+    fn edit_controls(&mut self, bank: BankId) -> Result<&mut Controls, MotionRejection> {
+        let index = self.find_member(bank)?;
+        Ok(self.accounts.edit_controls(index))
     }
 
     fn find_account_owner(&self, bank: BankId, currency: Currency) -> Result<usize, MotionRejection> {

@@ -6,13 +6,13 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
-    BankId, BatchResult, ChainLink, Error, ErrorCode, Hash, Item, MotionAction, RULES_VERSION, RuleSet,
-    SignedBatch, SignedMotion,
+    BankId, BatchResult, ChainLink, Error, ErrorCode, Hash, Item, KeyRole, MotionAction, RULES_VERSION,
+    RuleSet, SignedBatch, SignedMotion,
 };
 
 use crate::{
-    Ledger, allowance::Usage, cancellations::Cancellations, hashed::Hashed, journals::Journals,
-    policy::Policy, time_resets::TimeReset,
+    Ledger, allowance::Usage, cancellations::Cancellations, controls::UnfreezeCounts, hashed::Hashed,
+    journals::Journals, policy::Policy, time_resets::TimeReset,
 };
 
 /// Version 1 is encoded without a version, as its journals. No count of journals has this value.
@@ -49,12 +49,28 @@ pub(crate) struct Extension {
     /// The version of the rules under which the epoch opened, or 0 for one without `starts_with_epoch`.
     epoch_version: u8,
     pub cancellations: Hashed<Cancellations>,
+    pub unfreeze_counts: Hashed<UnfreezeCounts>,
 }
 
 impl Extension {
     fn compute_hash(&self) -> Hash {
-        let Self { epoch_version, cancellations } = self;
-        Hash::digest_value("meridel/rules-extension/1", &(epoch_version, cancellations.get_hash()))
+        let Self { epoch_version, cancellations, unfreeze_counts } = self;
+        Hash::digest_value(
+            "meridel/rules-extension/1",
+            &(epoch_version, cancellations.get_hash(), unfreeze_counts.get_hash()),
+        )
+    }
+
+    pub fn record_applied_motion(&mut self, action: &MotionAction, time_ms: u64) {
+        match *action {
+            MotionAction::ReplaceKey { bank, role: KeyRole::Payment, .. } => {
+                self.cancellations.edit_value().delete_coarse_records(bank)
+            }
+            MotionAction::Unfreeze { bank, .. } => {
+                self.unfreeze_counts.edit_value().record_unfreeze(bank, time_ms)
+            }
+            _ => {}
+        }
     }
 }
 
@@ -249,6 +265,10 @@ fn is_item_supported(rule_set: RuleSet, item: &Item) -> bool {
         }
         Item::Proof(_) => true,
         Item::Motion(signed) => match signed.motion.action {
+            MotionAction::Freeze { .. }
+            | MotionAction::Unfreeze { .. }
+            | MotionAction::Suspend { .. }
+            | MotionAction::Reinstate { .. } => rule_set.has_controls,
             MotionAction::ReplaceVotingKeyInEpoch { .. } => rule_set.has_epoch_limited_motions,
             MotionAction::ChangeAllowance { .. }
             | MotionAction::DeclareKeyStolen { .. }

@@ -1,13 +1,13 @@
 //! The ledger after one block, and the hashes that certify it.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use meridel_types::{
-    Allowance, BankAccounts, BankId, Error, ErrorCode, Genesis, Halt, Hash, LeafPath, LedgerCommitment,
-    MemberRecord, MemberStatus, Membership, MembershipDelta, PreparedKey, PublicKey, StateSummary, Voter,
-    compute_members_hash,
+    Allowance, BankAccounts, BankId, Controls, Error, ErrorCode, Genesis, Halt, Hash, LeafPath,
+    LedgerCommitment, MemberRecord, MemberStatus, Membership, MembershipDelta, PreparedKey, PublicKey,
+    StateSummary, Voter, compute_members_hash,
     merkle::{self, Frontier},
 };
 
@@ -198,6 +198,14 @@ impl Ledger {
 
     pub fn get_accounts(&self) -> impl Iterator<Item = &BankAccounts> {
         self.accounts.get_members().iter()
+    }
+
+    /// Returns the members that are frozen or suspended.
+    pub fn list_restricted_members(&self) -> BTreeMap<BankId, Controls> {
+        self.get_accounts()
+            .filter(|leaf| !leaf.controls.is_unrestricted())
+            .map(|leaf| (leaf.bank, leaf.controls))
+            .collect()
     }
 
     /// Returns the accounts of `bank` and their path to `StateSummary::accounts_root`.

@@ -49,7 +49,7 @@ impl Reference {
     }
 
     pub(crate) fn check_motion(&self, signed: &SignedMotion, time_ms: u64, findings: &mut Findings) {
-        let (position, digest) = (self.size, signed.motion.compute_digest());
+        let position = self.size;
         if let MotionAction::UpgradeRules { .. } = signed.motion.action {
             let motion = Motion {
                 version: 1,
@@ -89,6 +89,32 @@ impl Reference {
                 "the motion at position {position} needs rules 3 and an open epoch {epoch}"
             );
         }
+        let is_control = matches!(
+            signed.motion.action,
+            MotionAction::Freeze { .. }
+                | MotionAction::Unfreeze { .. }
+                | MotionAction::Suspend { .. }
+                | MotionAction::Reinstate { .. }
+        );
+        require!(
+            findings,
+            self.get_rule_set().has_controls || !is_control,
+            Admission,
+            "the motion at position {position} needs rules 4"
+        );
+        match signed.motion.action {
+            MotionAction::Freeze { bank } | MotionAction::Unfreeze { bank, .. } => {
+                self.check_own_motion(signed, bank, time_ms, findings)
+            }
+            _ => self.check_quorum(signed, findings),
+        }
+        let is_current = time_ms <= signed.motion.expires_at_ms
+            && (signed.motion.version > 1 || self.upgrade_time_ms <= signed.motion.expires_at_ms);
+        require!(findings, is_current, LedgerTime, "the motion at position {position} has expired");
+    }
+
+    fn check_quorum(&self, signed: &SignedMotion, findings: &mut Findings) {
+        let (position, digest) = (self.size, signed.motion.compute_digest());
         let valid_approvals = signed.approvals.iter().filter(|approval| {
             self.voters_in_force.contains_key(&approval.bank)
                 && self.members[&approval.bank].governance_key.key.verify(&digest, &approval.signature)
@@ -101,9 +127,6 @@ impl Reference {
             Admission,
             "the motion at position {position} has {approval_count} approvals, expected {quorum} for this chain"
         );
-        let is_current = time_ms <= signed.motion.expires_at_ms
-            && (signed.motion.version > 1 || self.upgrade_time_ms <= signed.motion.expires_at_ms);
-        require!(findings, is_current, LedgerTime, "the motion at position {position} has expired");
     }
 
     pub(crate) fn apply_proof(
@@ -375,6 +398,10 @@ impl Reference {
             MotionAction::ChangeAddresses { bank, addresses } => {
                 self.edit_member(bank, |member| member.addresses = addresses);
             }
+            MotionAction::Freeze { bank } => self.freeze_bank(bank, findings),
+            MotionAction::Unfreeze { bank, .. } => self.unfreeze_bank(bank, findings),
+            MotionAction::Suspend { bank } => self.set_suspension(bank, true, findings),
+            MotionAction::Reinstate { bank } => self.set_suspension(bank, false, findings),
             MotionAction::Fund { bank, currency, amount } => {
                 self.state.accounts.fund_account(bank, currency, amount);
             }

@@ -7,6 +7,7 @@
 mod accounts;
 mod allowances;
 mod batches;
+mod controls;
 mod findings;
 mod governance;
 mod keys;
@@ -22,6 +23,7 @@ use meridel_types::{
 pub use accounts::Accounts;
 use allowances::Allowances;
 pub use batches::get_day;
+pub use controls::Restrictions;
 use findings::require;
 pub use findings::{Event, Findings, Rule, Violation};
 pub use keys::{Key, KeyState, KeyUse};
@@ -30,6 +32,7 @@ pub use keys::{Key, KeyState, KeyUse};
 #[derive(Clone, Debug)]
 pub struct State {
     pub accounts: Accounts,
+    pub restrictions: Restrictions,
     /// The banks whose exclusion is refused, in ledger order. The ledger is halted while there is one.
     pub refused: Vec<BankId>,
 }
@@ -96,7 +99,11 @@ impl Reference {
             size: 0,
             time_ms: 0,
             epoch: 0,
-            state: State { accounts: Accounts::new(genesis), refused: Vec::new() },
+            state: State {
+                accounts: Accounts::new(genesis),
+                restrictions: Restrictions::default(),
+                refused: Vec::new(),
+            },
             members: members.clone().map(|member| (member.bank, member.clone())).collect(),
             voters_in_force: members.clone().map(|member| (member.bank, member.voting_key.key)).collect(),
             next_voters: members.map(|member| member.bank).collect(),

@@ -22,9 +22,12 @@ impl Reference {
             let outcome = match transfer.uetr.filter(|_| is_checked) {
                 Some(uetr) if settled_uetrs.contains(&uetr) => Outcome::RepeatedUetr,
                 Some(_) if is_recorded_duplicate(index) => Outcome::DuplicateUetr,
-                _ => {
-                    accounts.decide_transfer(batch.debtor, transfer, |bank| self.members.contains_key(&bank))
-                }
+                _ => self.state.restrictions.find_outcome(batch.debtor, transfer.creditor).unwrap_or_else(
+                    || {
+                        accounts
+                            .decide_transfer(batch.debtor, transfer, |bank| self.members.contains_key(&bank))
+                    },
+                ),
             };
             outcomes.push(outcome);
             if outcome == Outcome::Settled {

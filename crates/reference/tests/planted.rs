@@ -348,3 +348,43 @@ fn a_cancelled_batch_is_ordered_only_with_a_history_check_or_another_date() {
         assert_eq!(history.pay_with(0, &[(1, Settled)], |batch| *batch = copy), expected);
     }
 }
+
+#[test]
+fn a_freeze_and_a_suspension_decide_outcomes_until_they_end() {
+    let [debtor, creditor] = [0, 4].map(get_bank);
+    for (start, end, outcome) in [
+        (
+            MotionAction::Freeze { bank: debtor },
+            MotionAction::Unfreeze { bank: debtor, position: 0 },
+            Outcome::DebtorFrozen,
+        ),
+        (
+            MotionAction::Suspend { bank: creditor },
+            MotionAction::Reinstate { bank: creditor },
+            Outcome::MemberSuspended,
+        ),
+    ] {
+        assert_eq!(History::new(3).pass(start.clone()), [Rule::Admission]);
+        let mut history = History::new(4);
+        assert_eq!(history.pass(start), []);
+        assert_eq!([history.pay(outcome), history.pay(Settled)], [vec![], vec![Rule::Outcome]]);
+        assert_eq!(history.pass(end), []);
+        assert_eq!(history.pay(outcome), [Rule::Outcome]);
+    }
+}
+
+#[test]
+fn an_unfreeze_names_the_freeze_in_force_and_needs_the_governance_key() {
+    let bank = get_bank(0);
+    for (position, uses_payment_key, expected) in
+        [(0, false, &[][..]), (1, false, &[Rule::Admission]), (0, true, &[Rule::Admission])]
+    {
+        let mut history = History::new(4);
+        assert_eq!(history.pass(MotionAction::Freeze { bank }), []);
+        let mut signed = history.consortium.approve_motion(MotionAction::Unfreeze { bank, position }, 1);
+        let secrets = &history.consortium.secrets[0];
+        let key = if uses_payment_key { &secrets.payment_key } else { &secrets.governance_key };
+        signed.approvals = vec![Approval::new(bank, key, &signed.motion.compute_digest())];
+        assert_eq!(history.append_motion(signed), expected);
+    }
+}

@@ -224,7 +224,10 @@ impl Cluster {
         };
         trace!(self, "{node} -> operation {id} {}", describe_response(&response));
         let Operation { request, size_floor, epoch, .. } = &self.clients.operations[id];
-        if let Response::Error(_) = response {
+        if let Response::Error(error) = &response {
+            if !self.is_faulty(node) {
+                self.checker.observe_refusal(request, error)?;
+            }
             self.handle_refusal(id, request_id, response);
             return Ok(());
         }

@@ -16,7 +16,7 @@ define_marks! {
     // Ledger
     TransferSettled, TransferRejected, AtomicBatchRejected, BatchConflict, BatchExpired, BatchIdReused,
     DuplicateUetr, RepeatedUetr, UetrReused, PredecessorFollowed, AllowanceUsedUp, ProofByRetiredKey,
-    KeyDeclaredStolen,
+    KeyDeclaredStolen, BatchCancelled, CancelledCopyRefused, BankFrozen, BankUnfrozen, MemberSuspended,
     ExclusionByProof, ExclusionByMotion, ExclusionOfLiar, ExclusionRefused, SecondRefusalInHalt,
     MotionRejected, SeveralExclusionsInOneEpoch, HaltEndedByAdmission, HaltEndedByReadmission,
     HaltEndedByWithdrawal, VoterAdmitted, VoterReadmitted, VotingKeyReplaced, PaymentKeyReplaced,

@@ -21,6 +21,9 @@ fn random_schedules_keep_every_promise() {
         Mark::Twins,
         Mark::DuplicateUetr,
         Mark::PredecessorFollowed,
+        Mark::CancelledCopyRefused,
+        Mark::BankUnfrozen,
+        Mark::MemberSuspended,
     ] {
         assert!(report.coverage.get_count(mark) > 0, "no schedule reached {mark:?}");
     }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use crate::{
-    Accusation, Allowance, BankId, Certificate, DismissalReason, Entry, EpochLink, Error, Halt, Hash,
-    HistoryPage, Item, MemberProof, Nonce, Rank, ReadProof, ReadQuery, Receipt, SignedRecoveryOrder,
+    Accusation, Allowance, BankId, Certificate, Controls, DismissalReason, Entry, EpochLink, Error, Halt,
+    Hash, HistoryPage, Item, MemberProof, Nonce, Rank, ReadProof, ReadQuery, Receipt, SignedRecoveryOrder,
     VotingKey,
 };
 
@@ -192,6 +192,8 @@ define_formats! {
         /// The part of `mempool_count` that adds no entry.
         pub read_marker_count: u64,
         pub is_minute_allowance_used: bool,
+        /// The members that are frozen or suspended.
+        pub restricted_members: BTreeMap<BankId, Controls>,
         /// The wall clock of each connected voter, this node included, minus one common reference clock.
         pub clock_offsets_ms: BTreeMap<BankId, i128>,
     }

@@ -25,6 +25,10 @@ define_formats! {
         DuplicateUetr,
         /// An earlier transfer of the atomic batch has this UETR. Neither settled.
         RepeatedUetr,
+        /// The debtor has frozen its debits.
+        DebtorFrozen,
+        /// A quorum has suspended the debtor or the creditor.
+        MemberSuspended,
     }
 
     pub enum BatchResult {

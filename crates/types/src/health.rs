@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::{
-    BankId, Halt,
+    BankId, Controls, Halt,
     api::{MemberState, NodeStatus},
 };
 
@@ -70,6 +70,11 @@ impl NodeStatus {
     pub fn list_wrong_clocks(&self) -> BTreeMap<BankId, i128> {
         let errors_ms = self.list_clock_errors_ms();
         errors_ms.filter(|(_, error_ms)| error_ms.unsigned_abs() > MAX_CLOCK_SKEW_MS.into()).collect()
+    }
+
+    /// Only the node's own status has them.
+    pub fn get_controls(&self, bank: BankId) -> Controls {
+        self.local.restricted_members.get(&bank).copied().unwrap_or_default()
     }
 
     /// Returns each voter that cannot vote, this node included.
@@ -199,6 +204,21 @@ impl NodeStatus {
             reason: format!("{} has lost its vote; it still pays, receives and reads", self.bank),
             next_step: "run `meridel members`, and follow \"Your bank is flagged\" in docs/runbooks.md",
         });
+        let controls = self.get_controls(self.bank);
+        let freeze = controls.freeze_position.map(|position| Problem {
+            name: "bank_frozen",
+            is_critical: true,
+            title: "This bank is frozen",
+            reason: format!("since position {position}, every transfer of {} is rejected; it still receives", self.bank),
+            next_step: "follow \"The payment key is stolen\" in docs/runbooks.md, which ends with `meridel unfreeze`",
+        });
+        let suspension = controls.is_suspended.then(|| Problem {
+            name: "bank_suspended",
+            is_critical: true,
+            title: "This bank is suspended",
+            reason: format!("every transfer from or to {} is rejected; it keeps its vote", self.bank),
+            next_step: "only a quorum ends that, with the motion `reinstate`",
+        });
         let readiness = self.check_readiness().err().map(|error| Problem {
             name: "node_not_ready",
             is_critical: false,
@@ -213,6 +233,8 @@ impl NodeStatus {
             time_lead,
             allowance,
             exclusion,
+            freeze,
+            suspension,
             clock,
             voter_clocks,
             readiness,

@@ -6,6 +6,7 @@
 mod encoding;
 
 pub mod api;
+mod bank_accounts;
 mod batch;
 mod batch_index;
 mod block;
@@ -40,6 +41,7 @@ pub mod testing;
 mod voting_key;
 mod work_meter;
 
+pub use bank_accounts::*;
 pub use batch::*;
 pub use batch_index::*;
 pub use block::*;

@@ -1,13 +1,15 @@
 //! Decisions that a quorum of governance keys approves. See docs/membership.md.
 
 use crate::{
-    Addresses, BankId, Currency, DAY_MS, Hash, KeyRole, Member, Nonce, ProvenKey, ProvenVotingKey, SecretKey,
-    Signature, VotingKey,
+    Addresses, BankId, Currency, DAY_MS, Hash, KeyRole, Member, Nonce, ProvenKey, ProvenVotingKey, PublicKey,
+    SecretKey, Signature, VotingKey,
 };
 
 /// Version 2 has the fields of version 1, and cannot be ordered under rules version 1.
 pub const MOTION_VERSION: u8 = 2;
 pub const MAX_MOTION_VALIDITY_MS: u64 = 31 * DAY_MS;
+/// Bounds the motions that one bank can add to the history without a quorum.
+pub const MAX_DAILY_UNFREEZE_COUNT: u8 = 8;
 pub const MAX_MOTION_NOTE_BYTES: usize = 500;
 
 define_formats! {
@@ -40,6 +42,13 @@ define_formats! {
         /// `ReplaceVotingKey`, which can be ordered only as the first change of a member in `epoch`. The
         /// submitter sets `epoch`, and neither the digest nor the approvals cover it.
         ReplaceVotingKeyInEpoch { bank: BankId, voting_key: ProvenVotingKey, epoch: u64 },
+        /// Rejects the bank's debits. It needs only that bank's approval, with its governance or payment key.
+        Freeze { bank: BankId },
+        /// Ends the freeze whose entry is at `position`. It needs only that bank's approval, with its governance key.
+        Unfreeze { bank: BankId, position: u64 },
+        /// Rejects the member's debits and credits. The member keeps its vote.
+        Suspend { bank: BankId },
+        Reinstate { bank: BankId },
     }
 
     pub struct Motion {
@@ -52,7 +61,7 @@ define_formats! {
         pub action: MotionAction,
     }
 
-    /// A signature with a bank's governance key.
+    /// A signature with a bank's governance key, or for its own freeze with its payment key.
     #[derive(Copy)]
     pub struct Approval {
         pub bank: BankId,
@@ -61,7 +70,8 @@ define_formats! {
 
     pub struct SignedMotion {
         pub motion: Motion,
-        /// Strictly ascending by bank. Only the valid approvals of voters in force count.
+        /// Strictly ascending by bank. Only the valid approvals of voters in force count, or that of the
+        /// motion's [sole approver](MotionAction::find_sole_approver).
         pub approvals: Vec<Approval>,
     }
 
@@ -83,6 +93,22 @@ define_formats! {
 impl Approval {
     pub fn new(bank: BankId, governance_key: &SecretKey, digest: &Hash) -> Self {
         Self { bank, signature: governance_key.sign(digest) }
+    }
+}
+
+impl MotionAction {
+    /// Returns the member whose approval the motion needs instead of a quorum's.
+    pub fn find_sole_approver(&self) -> Option<BankId> {
+        match self {
+            Self::Freeze { bank } | Self::Unfreeze { bank, .. } => Some(*bank),
+            _ => None,
+        }
+    }
+
+    /// Returns the keys with which `member` can approve the motion.
+    pub fn list_approval_keys(&self, member: &Member) -> impl Iterator<Item = PublicKey> + use<> {
+        let payment_key = matches!(self, Self::Freeze { .. }).then_some(member.payment_key.key);
+        std::iter::once(member.governance_key.key).chain(payment_key)
     }
 }
 

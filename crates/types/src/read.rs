@@ -6,29 +6,16 @@
 use std::sync::Arc;
 
 use crate::{
-    BankId, Certificate, Currency, Error, Halt, Hash, Header, MemberRecord, Membership, Nonce, encode, merkle,
+    BankAccounts, BankId, Certificate, Error, Halt, Hash, Header, MemberRecord, Membership, Nonce, merkle,
 };
 
 define_formats! {
-    #[derive(Copy)]
-    pub struct Account {
-        pub currency: Currency,
-        pub balance: i64,
-        pub credit_limit: u64,
-    }
-
     /// The bytes of batches that a bank may add to the history on one day of ledger time.
     #[derive(Copy)]
     pub struct Allowance {
         pub bank: BankId,
         pub daily_bytes: u64,
         pub used_bytes: u64,
-    }
-
-    /// A leaf of the account tree: all accounts of one member.
-    pub struct BankAccounts {
-        pub bank: BankId,
-        pub accounts: Vec<Account>,
     }
 
     /// The preimage of the state root.
@@ -91,12 +78,6 @@ impl MemberProof {
             "the members are not the certified ones"
         );
         Ok(())
-    }
-}
-
-impl BankAccounts {
-    pub fn compute_leaf_hash(&self) -> Hash {
-        merkle::hash_leaf(&encode(self))
     }
 }
 

@@ -29,6 +29,8 @@ pub struct RuleSet {
     pub starts_with_epoch: bool,
     /// The conditions `cancellation` and `utc_offset_minutes`.
     pub has_cancellations: bool,
+    /// The motions `freeze`, `unfreeze`, `suspend` and `reinstate`.
+    pub has_controls: bool,
 }
 
 impl RuleSet {
@@ -47,6 +49,7 @@ impl RuleSet {
 
             starts_with_epoch: version >= 4,
             has_cancellations: version >= 4,
+            has_controls: version >= 4,
         }
     }
 }

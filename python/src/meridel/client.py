@@ -31,6 +31,7 @@ from .errors import (
 from .failover import Call
 from .forks import register_fork_reset
 from .formats import (
+    BankAccounts,
     Batch,
     BatchEntry,
     BatchResult,
@@ -107,6 +108,13 @@ class Balance:
     balance: int
     credit_limit: int
     ledger_size: int
+    #: The position of the motion with which the bank has frozen its debits.
+    freeze_position: int | None = None
+    is_suspended: bool = False
+
+    @property
+    def is_frozen(self) -> bool:
+        return self.freeze_position is not None
 
 
 @dataclass(frozen=True)
@@ -527,9 +535,17 @@ class Client:
     def get_balance(self, currency: str, bank: str | None = None) -> Balance:
         bank = bank or self.bank
         proof = self.read_state(bank)
-        for account in proof.accounts[0].accounts if proof.accounts else ():
+        leaf = proof.accounts[0] if proof.accounts else BankAccounts(bank, ())
+        for account in leaf.accounts:
             if account.currency == currency:
-                return Balance(account.balance, account.credit_limit, proof.certificate.header.ledger.size)
+                size, controls = proof.certificate.header.ledger.size, leaf.controls
+                return Balance(
+                    account.balance,
+                    account.credit_limit,
+                    size,
+                    controls.freeze_position,
+                    controls.is_suspended,
+                )
         raise InvalidDataError("not_found", f"{bank} has no account in {currency!r}")
 
     def get_status(self) -> Status:

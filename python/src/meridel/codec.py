@@ -46,6 +46,10 @@ class FlaggedOptions:
     """Marks a struct whose optional fields come last, and share bytes of flags instead of a tag each."""
 
 
+class PrefixedDefault:
+    """Marks a struct that omits its last field if that has its default, and else starts with 0 and it."""
+
+
 class _TupleCodec(Codec):
     def __init__(self, elements: list[Codec]) -> None:
         self.elements = elements
@@ -139,6 +143,31 @@ class _FlaggedStructCodec(_StructCodec):
         return self.struct(*values)
 
 
+class _PrefixedStructCodec(_StructCodec):
+    def __init__(self, struct: Any) -> None:
+        super().__init__(struct)
+        self.last = dataclasses.fields(struct)[-1]
+
+    def to_json(self, value: Any) -> Any:
+        result = super().to_json(value)
+        if getattr(value, self.last.name) == self.last.default:
+            del result[self.last.name]
+        return result
+
+    def encode(self, value: Any) -> bytes:
+        encoded, element = super().encode(value), getattr(value, self.last.name)
+        suffix = self.fields[self.last.name].encode(element)
+        return (b"" if element == self.last.default else b"\0" + suffix) + encoded.removesuffix(suffix)
+
+    def decode(self, reader: Reader) -> Any:
+        *codecs, last_codec = self.fields.values()
+        element = self.last.default
+        if reader.skip_prefix(b"\0"):
+            element = last_codec.decode(reader)
+            check_format(element != self.last.default, f"the default of {self.last.name} must be left out")
+        return self.struct(*(codec.decode(reader) for codec in codecs), element)
+
+
 class _NameCodec(Codec):
     """An enum without data."""
 
@@ -211,6 +240,8 @@ def _derive_codec(annotation: Any) -> Codec:
         return _VariantCodec(annotation)
     if issubclass(annotation, FlaggedOptions):
         return _FlaggedStructCodec(annotation)
+    if issubclass(annotation, PrefixedDefault):
+        return _PrefixedStructCodec(annotation)
     codec = _StructCodec(annotation)
     return SizedCodec(codec) if issubclass(annotation, LengthPrefixed) else codec
 

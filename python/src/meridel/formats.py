@@ -3,7 +3,15 @@
 from dataclasses import dataclass, replace
 from enum import StrEnum
 
-from .codec import FlaggedOptions, LengthPrefixed, Variant, compute_digest, encode, encode_options
+from .codec import (
+    FlaggedOptions,
+    LengthPrefixed,
+    PrefixedDefault,
+    Variant,
+    compute_digest,
+    encode,
+    encode_options,
+)
 from .primitives import (
     I16,
     I64,
@@ -455,6 +463,29 @@ class ReplaceVotingKeyInEpoch(MotionAction, tag="replace_voting_key_in_epoch"):
 
 
 @dataclass(frozen=True)
+class Freeze(MotionAction, tag="freeze"):
+    bank: BankId
+
+
+@dataclass(frozen=True)
+class Unfreeze(MotionAction, tag="unfreeze"):
+    """Ends the freeze whose entry is at `position`."""
+
+    bank: BankId
+    position: U64
+
+
+@dataclass(frozen=True)
+class Suspend(MotionAction, tag="suspend"):
+    bank: BankId
+
+
+@dataclass(frozen=True)
+class Reinstate(MotionAction, tag="reinstate"):
+    bank: BankId
+
+
+@dataclass(frozen=True)
 class Motion:
     version: U8
     chain_id: Hash
@@ -546,6 +577,8 @@ class Outcome(StrEnum):
     ATOMIC_BATCH_REJECTED = "atomic_batch_rejected"
     DUPLICATE_UETR = "duplicate_uetr"
     REPEATED_UETR = "repeated_uetr"
+    DEBTOR_FROZEN = "debtor_frozen"
+    MEMBER_SUSPENDED = "member_suspended"
 
 
 class BatchResult(Variant):
@@ -633,9 +666,16 @@ class Account:
 
 
 @dataclass(frozen=True)
-class BankAccounts:
+class Controls:
+    freeze_position: U64 | None = None
+    is_suspended: bool = False
+
+
+@dataclass(frozen=True)
+class BankAccounts(PrefixedDefault):
     bank: BankId
     accounts: tuple[Account, ...]
+    controls: Controls = Controls()
 
 
 class MemberStatus(Variant):

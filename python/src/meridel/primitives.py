@@ -48,6 +48,10 @@ class Reader:
         check_format(tag < variant_count, f"tag {tag} is unknown")
         return tag
 
+    def skip_prefix(self, prefix: bytes) -> bool:
+        """Consumes `prefix`, and returns True, if the remaining bytes start with it."""
+        return self._data.startswith(prefix, self._offset) and bool(self.read_bytes(len(prefix)))
+
     def read_to_end(self, codec: "Codec") -> Any:
         value = codec.decode(self)
         check_format(self._offset == len(self._data), "the binary form has trailing bytes")

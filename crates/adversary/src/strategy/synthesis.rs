@@ -84,7 +84,7 @@ impl Synthesizer {
         kind: WorkKind,
         byte_count: u32,
     ) -> Option<Vec<SignedBatch>> {
-        let model = observer.recent_batches.front()?;
+        let model = observer.recent_batches.iter().find(|batch| !batch.transfers.is_empty())?;
         let (mut batches, mut total_bytes) = (Vec::new(), 0);
         while total_bytes < byte_count as usize {
             let batch = match kind {

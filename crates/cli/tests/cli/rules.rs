@@ -173,6 +173,8 @@ fn the_runbook_recovers_from_a_ledger_time_that_is_a_year_ahead() {
     for command in [&late, &late.replace(&dates[0], &dates[1])] {
         assert_eq!(workspace.run_failing(command, "ahead of this machine's clock").exit_code, 5);
     }
+    workspace.run_json(&crate::controls::build_order("freeze", 0, "payment"));
+    workspace.run_json(&crate::controls::build_order("unfreeze", 0, "governance"));
     let report = workspace.run_failing(&format!("doctor {config}"), "1 of").json;
     let is_error = |check: &&Value| check["level"] == "error";
     let check = report["checks"].as_array().unwrap().iter().find(is_error).unwrap();

@@ -79,7 +79,14 @@ pub(super) async fn get_status(State(gateway): State<Arc<Gateway>>) -> HttpResul
 pub(super) async fn get_balances(State(gateway): State<Arc<Gateway>>) -> HttpResult<Json<Value>> {
     let bank = gateway.client.get_bank();
     let read = gateway.client.read_state(Some(bank), false).await.map_err(convert_client_error)?;
-    Ok(Json(json!({ "bank": bank, "ledger_size": read.ledger.size, "accounts": read.accounts })))
+    Ok(Json(json!({
+        "bank": bank,
+        "ledger_size": read.ledger.size,
+        "accounts": read.accounts,
+        "is_frozen": read.controls.is_frozen(),
+        "freeze_position": read.controls.freeze_position,
+        "is_suspended": read.controls.is_suspended,
+    })))
 }
 
 pub(super) async fn get_index_status(State(gateway): State<Arc<Gateway>>) -> Json<Value> {

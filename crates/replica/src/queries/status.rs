@@ -96,6 +96,7 @@ impl<S: Store> Replica<S> {
             local: LocalStatus {
                 clock_offsets_ms: self.list_clock_offsets_ms(),
                 read_marker_count: self.inline_work.count_markers() as u64,
+                restricted_members: ledger.list_restricted_members(),
                 is_minute_allowance_used: ledger
                     .is_minute_allowance_used(self.config.bank, now.unix_ms.max(ledger.get_time_ms())),
             },

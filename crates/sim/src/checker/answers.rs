@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    Certificate, EntryBody, EpochLink, Error, ErrorCode, HistoryPage, Item, ReadProof, ReadQuery, Receipt,
-    StatementKind,
+    BatchResult, Certificate, Entry, EntryBody, EpochLink, Error, ErrorCode, HistoryPage, Item, ReadProof,
+    ReadQuery, Receipt, StatementKind,
     api::{NodeStatus, Request, Response, Verdict},
     merkle,
 };
@@ -113,6 +113,22 @@ impl Checker {
         }
     }
 
+    /// Checks a correct node's refusal. Only `cancelled` is final: the reference allows no later entry for that copy.
+    pub(crate) fn observe_refusal(&mut self, request: &Request, error: &Error) -> Result<(), Violation> {
+        if let (Request::Submit(Item::Batch(batch)), ErrorCode::Cancelled) = (request, error.code) {
+            let is_executed_copy = |entry: &Entry| matches!(&entry.body, EntryBody::Batch { batch: ordered, result: BatchResult::Executed(_) } if ordered == batch);
+            require!(
+                self.model.is_cancelled(batch) && !self.entries.iter().any(is_executed_copy),
+                Receipt,
+                "batch {:?} of {} is refused as cancelled, but is not, or has executed",
+                batch.batch_id,
+                batch.debtor
+            );
+            self.coverage.record(Mark::CancelledCopyRefused);
+        }
+        Ok(())
+    }
+
     fn observe_commit_certificate(&mut self, certificate: &Arc<Certificate>) -> Result<(), Violation> {
         let kind = certificate.kind;
         require!(kind == StatementKind::Commit, Receipt, "a client accepts a {kind:?} certificate");
@@ -161,6 +177,12 @@ impl Checker {
             require!(
                 leaf.accounts == expected,
                 Conservation,
+                "a read at size {size} gives {leaf:?}, expected {expected:?}"
+            );
+            let expected = state.restrictions.get_controls(bank);
+            require!(
+                leaf.controls == expected,
+                FreshRead,
                 "a read at size {size} gives {leaf:?}, expected {expected:?}"
             );
         }

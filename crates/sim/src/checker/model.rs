@@ -47,6 +47,7 @@ fn convert_event(event: Event) -> Option<Mark> {
         KeyDeclaredStolen, ExclusionByProof, ExclusionByMotion, ExclusionRefused, SecondRefusalInHalt,
         MotionRejected, SeveralExclusionsInOneEpoch, HaltEndedByAdmission, HaltEndedByReadmission,
         HaltEndedByWithdrawal, VoterAdmitted, VoterReadmitted, VotingKeyReplaced, PaymentKeyReplaced,
+        BatchCancelled, BankFrozen, BankUnfrozen, MemberSuspended,
     }
 }
 
@@ -81,7 +82,8 @@ impl Model {
         };
         let is_ready = batch.predecessor.as_deref().is_none_or(is_live)
             && batch.not_before_ms.is_none_or(|not_before_ms| not_before_ms <= time_ms)
-            && !self.is_allowance_used_up(batch.debtor, time_ms);
+            && !self.is_allowance_used_up(batch.debtor, time_ms)
+            && !self.is_cancelled(batch);
         let has_entry = self.key_states.contains_key(&Key::from_hash(batch.get_content_hash()));
         self.is_valid(item, time_ms) && (is_ready || has_entry)
     }

@@ -2,6 +2,7 @@
 
 mod capacity;
 mod conditions;
+mod controls;
 mod faults;
 mod healing;
 mod members;
@@ -68,6 +69,7 @@ type WeightedAction = (Action, u32);
 struct Schedule {
     cluster: Cluster,
     plan: Plan,
+    control_requests: &'static [WeightedAction],
     /// The ends of the faults in effect, each with its time.
     repairs: Vec<(u64, Repair)>,
     backups: Vec<(NodeIndex, Box<Disk>)>,
@@ -105,6 +107,7 @@ impl Schedule {
         Self {
             started_nodes: (0..cluster.nodes.len()).filter(is_in_genesis).collect(),
             cluster,
+            control_requests: controls::list_control_requests(seed),
             plan,
             repairs: Vec::new(),
             backups: Vec::new(),
@@ -116,7 +119,7 @@ impl Schedule {
     }
 
     fn run(&mut self) -> Result<(), Violation> {
-        let requests = draw_mix(&mut self.cluster.random, REQUESTS);
+        let requests = draw_mix(&mut self.cluster.random, &[REQUESTS, self.control_requests].concat());
         let faults = draw_mix(&mut self.cluster.random, FAULTS);
         let fault_probability = self.choose(&[0.1, 0.3, 0.6]);
         self.cluster.start()?;

@@ -42,7 +42,7 @@ impl Schedule {
         if is_member { node } else { self.choose_voter() }
     }
 
-    fn send_request(&mut self, request: Request) {
+    pub(super) fn send_request(&mut self, request: Request) {
         let (node, retry) = (self.choose_entry_node(), self.choose(&[Retry::SameNode, Retry::Failover]));
         self.cluster.send_request(node, request, retry);
     }
@@ -52,7 +52,7 @@ impl Schedule {
         self.cluster.send_request(node, request, Retry::Never);
     }
 
-    fn submit_item(&mut self, item: Item) {
+    pub(super) fn submit_item(&mut self, item: Item) {
         self.submitted.push(item.clone());
         self.send_request(Request::Submit(item));
     }

@@ -156,10 +156,8 @@ impl TestLedger {
         };
         let members: Vec<_> = self.consortium.genesis.members.iter().enumerate().map(build_record).collect();
         let account = Account { currency: get_euro(), balance: -(1 << 53) - 1, credit_limit: MAX_AMOUNT };
-        let accounts: Vec<_> = members
-            .iter()
-            .map(|record| BankAccounts { bank: record.member.bank, accounts: vec![account] })
-            .collect();
+        let accounts: Vec<_> =
+            members.iter().map(|record| BankAccounts::new(record.member.bank, vec![account])).collect();
         let account_tree: Tree = accounts.iter().map(BankAccounts::compute_leaf_hash).collect();
         let state = StateSummary {
             accounts_root: account_tree.compute_root(),

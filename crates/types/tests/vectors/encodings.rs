@@ -12,7 +12,7 @@ fn build_case<T: Serialize + BorshSerialize>(type_name: &str, value: &T, digests
     json!({"type": type_name, "json": value, "binary": hex::encode(encode(value)), "digests": digests})
 }
 
-fn list_motion_actions(ledger: &TestLedger) -> [MotionAction; 17] {
+fn list_motion_actions(ledger: &TestLedger) -> [MotionAction; 21] {
     let member = Box::new(ledger.consortium.genesis.members[0].clone());
     let (bank, currency) = (member.bank, get_euro());
     [
@@ -37,6 +37,10 @@ fn list_motion_actions(ledger: &TestLedger) -> [MotionAction; 17] {
         },
         MotionAction::ResetTime { from_ms: u64::MAX, to_ms: 1 },
         MotionAction::ReplaceVotingKeyInEpoch { bank, voting_key: member.voting_key.clone(), epoch: 7 },
+        MotionAction::Freeze { bank },
+        MotionAction::Unfreeze { bank, position: 7 },
+        MotionAction::Suspend { bank },
+        MotionAction::Reinstate { bank },
     ]
 }
 
@@ -101,6 +105,19 @@ fn generate_valid_cases() -> Vec<Value> {
         let motion = consortium.approve_motion(action, 1).motion;
         cases.push(build_case("Motion", &motion, json!({"motion_digest": motion.compute_digest()})));
     }
+    for (freeze_position, is_suspended) in [(None, false), (Some(7), false), (None, true)] {
+        let accounts = vec![Account { currency: get_euro(), balance: -1, credit_limit: 2 }];
+        let leaf = BankAccounts {
+            bank: batch.debtor,
+            accounts,
+            controls: Controls { freeze_position, is_suspended },
+        };
+        cases.push(build_case("BankAccounts", &leaf, json!({})));
+    }
+    let result =
+        BatchResult::Executed(vec![Outcome::DebtorFrozen, Outcome::MemberSuspended, Outcome::RepeatedUetr]);
+    let entry = Entry { epoch: 0, time_ms: 1, body: EntryBody::Batch { batch, result } };
+    cases.push(build_case("Entry", &entry, json!({"leaf_hash": entry.compute_leaf_hash()})));
     for position in [1, 2, 5, 6, 8, 9] {
         let entry = &ledgers[0].entries[position];
         cases.push(build_case("Entry", entry, json!({"leaf_hash": entry.compute_leaf_hash()})));
@@ -135,6 +152,11 @@ fn generate_vectors() -> Value {
         ("SignedBatch", "trailing byte inside the length", hex::encode(encode(&padded_batch))),
         ("SignedBatch", "unknown condition flag", replace_flags(&[0x80, 0x40])),
         ("SignedBatch", "second flag byte is zero", replace_flags(&[0x80, 0])),
+        (
+            "BankAccounts",
+            "controls that restrict nothing",
+            format!("000000{}00000000", encode_text("B001ZZT0")),
+        ),
         ("Entry", "unknown variant", format!("{}03", "00".repeat(16))),
     ];
     let build_transfer = |fields: &str| format!(r#"{{"creditor":"B001ZZT0","currency":"EUR",{fields}}}"#);
@@ -199,6 +221,7 @@ fn encoding_vectors_decode_as_stated() {
             "Statement" => check_case::<Statement>(case),
             "Motion" => check_case::<Motion>(case),
             "Entry" => check_case::<Entry>(case),
+            "BankAccounts" => check_case::<BankAccounts>(case),
             "EpochLink" => check_case::<EpochLink>(case),
             other => panic!("unknown type {other}"),
         }

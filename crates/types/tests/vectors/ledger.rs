@@ -334,6 +334,12 @@ fn damage_read(ledger: &TestLedger, mut damages: Damages<'_>) {
     );
     damages.add("changed state", "/proof/state/governance_hash", hash_label("other"), InvalidProof);
     damages.add("other marker index", "/proof/marker_path/index", 0, InvalidProof);
+    damages.add(
+        "invented freeze",
+        "/proof/accounts/0/controls",
+        Controls { freeze_position: Some(1), is_suspended: false },
+        InvalidProof,
+    );
     damages.add("gap in the headers", "/proof/headers", &proof.headers[..1], InvalidProof);
     damages.add("changed header", "/proof/headers/0/view", 0, InvalidProof);
     let prepare = ledger.epochs[1].certify(StatementKind::Prepare, proof.certificate.header);

@@ -1,0 +1,91 @@
+//! The runbooks for a stolen payment key and for a default.
+
+use serde_json::{Value, json};
+
+use crate::{
+    governance::{install_key, rotate_key},
+    harness::{Workspace, get_bank, get_config},
+};
+
+/// Returns the arguments of `command` for bank `index`, with its key of `role`.
+pub fn build_order(command: &str, index: usize, role: &str) -> String {
+    format!("{command} {} --key banks/{}/keys/{role}.key", get_config(index), get_bank(index))
+}
+
+/// Returns the outcome of a payment to bank 1.
+fn pay_bank_1(workspace: &Workspace, debtor_index: usize, batch_id: &str) -> Value {
+    workspace.run_json(&workspace.build_payment(&get_config(debtor_index), batch_id))["outcomes"][0].take()
+}
+
+fn read_controls(workspace: &Workspace, index: usize) -> Value {
+    let balance =
+        workspace.run_json(&format!("balance {} --bank {} --currency EUR", get_config(2), get_bank(index)));
+    json!([balance["is_frozen"], balance["freeze_position"], balance["is_suspended"]])
+}
+
+#[test]
+fn the_runbook_for_a_stolen_payment_key_stops_debits_until_the_governance_key_ends_the_freeze() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_cluster(4);
+    let foreign = format!("freeze {} --key banks/{}/keys/governance.key", get_config(0), get_bank(1));
+    for wrong in [foreign, build_order("freeze", 0, "access"), build_order("unfreeze", 0, "payment")] {
+        assert_eq!(workspace.run_failing(&wrong, "is not the current").exit_code, 1);
+    }
+    for (role, position) in [("payment", json!(0)), ("governance", json!(null))] {
+        let expected =
+            json!({"bank": get_bank(0), "is_frozen": true, "freeze_position": 0, "position": position});
+        assert_eq!(workspace.run_json(&build_order("freeze", 0, role)), expected);
+    }
+    assert_eq!(read_controls(&workspace, 0), json!([true, 0, false]));
+    assert_eq!(pay_bank_1(&workspace, 0, "stolen"), "debtor_frozen");
+
+    workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 0, "payment")));
+    workspace.run_failing(&build_order("freeze", 0, "payment"), "is not the current");
+    install_key(&workspace, 0, "payment");
+    let stale = workspace.prepare_motion(&format!("unfreeze {} 1", get_bank(0)), 1);
+    let inspection = workspace.run_json(&format!("motion inspect {} {stale}", get_config(0)));
+    assert_eq!(
+        (&inspection["quorum"], &inspection["warnings"]),
+        (&json!(1), &json!(["B001ZZT0 has no freeze from position 1 in force"]))
+    );
+    workspace.run_failing(&format!("motion submit {} {stale}", get_config(0)), "invalid_motion");
+    workspace.run_json(&build_order("unfreeze", 0, "governance"));
+    assert_eq!(read_controls(&workspace, 0), json!([false, null, false]));
+    assert_eq!(
+        [pay_bank_1(&workspace, 0, "stolen"), pay_bank_1(&workspace, 0, "own")],
+        ["debtor_frozen", "settled"]
+    );
+    workspace.run_json(&format!("audit {}", get_config(0)));
+}
+
+#[test]
+fn the_runbook_for_a_default_suspends_the_member_and_other_motions_warn_that_they_do_not() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_cluster(5);
+    let bank = get_bank(1);
+    let pass_motion = |action: &str| {
+        let output = workspace.run_command(&format!(
+            "motion submit {} {}",
+            get_config(0),
+            workspace.prepare_motion(action, 5)
+        ));
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert_eq!(pass_motion(&format!("change-limit {bank} EUR 5.00")), "");
+    let balance = workspace.get_balance(1);
+    pass_motion(&format!("fund {bank} EUR -{}.{:02}", balance / 100 + 1, balance % 100));
+    assert!(
+        pass_motion(&format!("change-limit {bank} EUR 0"))
+            .contains("-1.00 EUR, which is below the new limit")
+    );
+    assert!(pass_motion(&format!("exclude {bank}")).contains("can still pay"));
+
+    pass_motion(&format!("suspend {bank}"));
+    assert_eq!(read_controls(&workspace, 1), json!([false, null, true]));
+    assert_eq!([pay_bank_1(&workspace, 0, "to"), pay_bank_1(&workspace, 1, "from")], ["member_suspended"; 2]);
+    pass_motion(&format!("fund {bank} EUR 1.00"));
+    pass_motion(&format!("reinstate {bank}"));
+    assert_eq!(pay_bank_1(&workspace, 0, "after"), "settled");
+    workspace.run_json(&format!("audit {}", get_config(0)));
+}

@@ -1,0 +1,53 @@
+//! What a schedule draws to exercise cancellations, freezes and suspensions.
+
+use meridel_types::{Batch, Cancellation, CancelledBatch, Item, MotionAction, api::Request};
+
+use super::{Schedule, WeightedAction};
+use crate::{Violation, get_bank};
+
+/// Returns the requests that the schedule of `seed` adds to the usual ones. Only every eighth has any: a
+/// restricted bank settles nothing, and the seeds that tests name keep their schedules.
+pub(super) fn list_control_requests(seed: u64) -> &'static [WeightedAction] {
+    if seed % 8 == 3 { &[(Schedule::cancel_batch, 4), (Schedule::change_controls, 6)] } else { &[] }
+}
+
+impl Schedule {
+    /// Lets a batch race with its cancellation, which names another spelling of its id.
+    fn cancel_batch(&mut self) -> Result<(), Violation> {
+        let debtor = self.choose_voter();
+        let copy = self.cluster.build_batch(debtor, &self.submitted.len().to_string(), 1);
+        let original = Batch { batch_id: format!("00{}", copy.batch_id), ..copy.clone() };
+        let cancellation = Cancellation { batches: vec![CancelledBatch::from_withdrawal(&original)] };
+        let batch = Batch::build_cancellation(
+            copy.chain_id,
+            copy.debtor,
+            copy.date,
+            copy.expires_at_ms,
+            cancellation,
+            None,
+        );
+        self.send_request(Request::Submit(self.cluster.sign_batch(batch)));
+        let delay_us = self.choose(&[0, 10_000, 100_000]);
+        self.cluster.run_for(delay_us)?;
+        self.submit_item(self.cluster.sign_batch(copy));
+        Ok(())
+    }
+
+    /// Changes one of the two states of one of two banks, so that a schedule also ends them.
+    fn change_controls(&mut self) -> Result<(), Violation> {
+        let bank = get_bank(self.choose(&[0, 1]));
+        let controls = self.cluster.checker.model.state.restrictions.get_controls(bank);
+        let action = match (self.draw_bool(0.7), controls.freeze_position, controls.is_suspended) {
+            (true, None, _) => MotionAction::Freeze { bank },
+            (true, Some(position), _) => MotionAction::Unfreeze { bank, position },
+            (false, _, false) => MotionAction::Suspend { bank },
+            (false, _, true) => MotionAction::Reinstate { bank },
+        };
+        let mut signed = self.cluster.build_motion(action);
+        if signed.motion.action.find_sole_approver().is_some() {
+            signed.approvals.retain(|approval| approval.bank == bank);
+        }
+        self.submit_item(Item::Motion(signed));
+        Ok(())
+    }
+}
