@@ -222,7 +222,7 @@ fn a_late_refusal_blocks_only_its_id_and_date_without_a_new_history_check() {
     fixture.time_ms = AHEAD_MS;
     let check = HistoryCheck { ledger_size: 1, date: Date::from_unix_ms(AHEAD_MS) };
     for batch in [&late, &redated, &settled] {
-        fixture.submit_batch(batch.build_late_refusal(check)).unwrap();
+        fixture.submit_batch(meridel_types::testing::build_legacy_late_refusal(batch, check)).unwrap();
     }
     reset_time(&mut fixture);
     assert_eq!(get_error_code(fixture.submit_batch(late.clone())), ErrorCode::OutsideDateWindow);

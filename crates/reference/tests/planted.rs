@@ -279,7 +279,10 @@ fn a_late_refusal_outlasts_a_reset() {
     let late = history.consortium.build_batch(0, "late", &[(4, 1)]);
     let check = HistoryCheck { ledger_size: 0, date: Date::from_unix_ms(from_ms) };
     history.time_ms = from_ms;
-    assert_eq!(history.pay_with(0, &[], |batch| *batch = late.build_late_refusal(check)), []);
+    assert_eq!(
+        history.pay_with(0, &[], |batch| *batch = testing::build_legacy_late_refusal(&late, check)),
+        []
+    );
     assert_eq!(history.pass(MotionAction::ResetTime { from_ms, to_ms: TEST_TIME_MS }), []);
     history.time_ms = TEST_TIME_MS;
     assert_eq!(history.pay(Settled), []);

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BankId, BatchKey, Cancellation, Currency, DAY_MS, Date, Error, Hash, KeyHandle, PreparedKey, PublicKey,
+    BankId, BatchKey, Cancellation, Currency, Date, Error, Hash, KeyHandle, PreparedKey, PublicKey,
     SecretKey, Signature, SignatureCheck, TableKey, TableKeyHasher, TransactionDigest, Uetr, decode, encode,
     flags::{read_flags, write_flags},
 };
@@ -324,26 +324,9 @@ impl Batch {
         self.date.get_window_ms()
     }
 
-    /// Returns the `batch_id` of [`Self::build_late_refusal`].
+    /// Returns the `batch_id` under which a gateway of 0.4.0 records that it has refused this id and date as late.
     pub fn compute_late_refusal_id(&self) -> String {
         format_withdrawal_id(Hash::digest_value("meridel/late-refusal-id/1", &(&self.batch_id, self.date)))
-    }
-
-    /// Returns the record that the debtor has refused this id and date, whose window had ended at `check`.
-    /// After a reset of ledger time, it keeps each such batch without a history check from being ordered.
-    pub fn build_late_refusal(&self, check: HistoryCheck) -> Self {
-        Self {
-            history_check: Some(check),
-            withdrawal: Some(Withdrawal { min_ledger_size: 0, message: Vec::new(), delegation: None }),
-            ..Self::new(
-                self.chain_id,
-                self.debtor,
-                self.compute_late_refusal_id(),
-                check.date,
-                Vec::new(),
-                check.date.get_start_ms() + DAY_MS,
-            )
-        }
     }
 
     /// Returns the encoded length of the signed fields that follow the content.
@@ -471,7 +454,7 @@ impl SignedBatch {
         &self.0.encoded[self.0.content_length..]
     }
 
-    /// Returns the `batch_id` of a withdrawal that keeps this batch, without a history check, from being ordered.
+    /// Returns the `batch_id` under which a gateway of 0.4.0 records that it has withdrawn this batch.
     /// It omits derived UETRs and `not_before_ms`, which a library's copy may lack.
     pub fn compute_withdrawal_id(&self) -> String {
         let is_derived = |uetr: &Uetr| uetr.is_derived();

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use crate::{
     Addresses, Approval, BankId, Batch, Certificate, Currency, CurrencyDefinition, DEFAULT_VALIDITY_MS, Date,
-    EquivocationProof, GENESIS_VERSION, Genesis, GenesisAccount, Hash, Header, Member, MemberSecrets,
-    Membership, Motion, MotionAction, Nonce, SignatureScheme, SignedBatch, SignedMotion, SignedStatement,
-    Statement, StatementKind, Transfer, VoterIndex,
+    EquivocationProof, GENESIS_VERSION, Genesis, GenesisAccount, Hash, Header, HistoryCheck, Member,
+    MemberSecrets, Membership, Motion, MotionAction, Nonce, SignatureScheme, SignedBatch, SignedMotion,
+    SignedStatement, Statement, StatementKind, Transfer, VoterIndex, Withdrawal,
 };
 
 /// 2027-01-01T12:00:00Z.
@@ -142,5 +142,15 @@ impl TestConsortium {
             .collect();
         let votes = membership.aggregate_votes(&digest, votes).expect("secrets holds the current keys");
         Arc::new(Certificate { kind, header, votes })
+    }
+}
+
+/// Returns the record with which a gateway of 0.4.0 refuses `batch`, whose date window had ended at `check`.
+pub fn build_legacy_late_refusal(batch: &Batch, check: HistoryCheck) -> Batch {
+    let batch_id = batch.compute_late_refusal_id();
+    Batch {
+        history_check: Some(check),
+        withdrawal: Some(Withdrawal { min_ledger_size: 0, message: Vec::new(), delegation: None }),
+        ..Batch::new(batch.chain_id, batch.debtor, batch_id, check.date, Vec::new(), u64::MAX)
     }
 }
