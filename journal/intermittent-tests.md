@@ -14,3 +14,6 @@ Four more tests failed only under injected stalls, and are unchanged:
 | `limited_links` | 1 of 3 with system calls delayed by up to 200 ms, 0 of 10 without | Nodes that keep up with the load, since no batch may be refused |
 
 The last column is from the code, not from a trace.
+
+The console's `testPayments` missed figures that are shown only briefly, at a load average near 100. It now pays through one node and records each figure as it appears. A model's review found its patterns unchanged.
+At that load, `testIdWithSpaces` failed once. By reading, a lookup that times out falls back to the trimmed id.
