@@ -16,4 +16,4 @@ Four more tests failed only under injected stalls, and are unchanged:
 The last column is from the code, not from a trace.
 
 The console's `testPayments` missed figures that are shown only briefly, at a load average near 100. It now pays through one node and records each figure as it appears. A model's review found its patterns unchanged.
-At that load, `testIdWithSpaces` failed once. By reading, a lookup that times out falls back to the trimmed id.
+At that load, `testIdWithSpaces` failed once. A lookup that failed for any reason fell back to the trimmed id, and could show another batch. Now only `not_found` does.

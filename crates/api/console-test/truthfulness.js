@@ -31,6 +31,8 @@ async function testIdWithSpaces(cluster, ui) {
   const json = await (await fetch(`${ui.origin}/v1/receipts/0`)).json();
   await ui.page.route((url) => url.searchParams.get("batch_id") === " spaced ", (route) => route.fulfill({ json }));
   await ui.lookUpReceipt(" spaced ", "B001ZZT0", "Position 0 ");
+  await ui.page.route((url) => url.searchParams.get("batch_id") === " spaced ", (route) => route.abort());
+  await ui.lookUpReceipt(" spaced ", "B001ZZT0", "The node does not answer");
   await ui.page.unrouteAll({ behavior: "ignoreErrors" });
 }
 

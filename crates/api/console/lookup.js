@@ -9,6 +9,8 @@ const MAX_BATCH_ID_CHARACTERS = 35;
 const POSITION_PATTERN = /^(\d+|\d{1,3}([,.'’\s])\d{3}(\2\d{3})*)$/;
 const UNCONFIRMED_ENTRY_MESSAGE = "The node does not confirm that its history still holds this entry. Look it up again.";
 
+class NotFoundError extends Error {}
+
 let receipt = null;
 let pageCount = 1;
 let lookupCount = 0;
@@ -25,10 +27,10 @@ async function fetchReceipt(key, debtorText, status) {
   const notFoundMessage = debtor
     ? `This node finds no recent batch of ${debtor} with this id. Check its case, or look an older batch up by position.`
     : `This node has no entry at this position. ${range}`;
-  if (debtor ? [...key].length > MAX_BATCH_ID_CHARACTERS : !Number.isSafeInteger(position)) throw new Error(notFoundMessage);
+  if (debtor ? [...key].length > MAX_BATCH_ID_CHARACTERS : !Number.isSafeInteger(position)) throw new NotFoundError(notFoundMessage);
   const path = debtor ? `v1/receipts?${new URLSearchParams({ debtor, batch_id: key })}` : `v1/receipts/${position}`;
   return fetchJson(path).catch(({ code, message }) => {
-    if (code === "not_found") throw new Error(notFoundMessage);
+    if (code === "not_found") throw new NotFoundError(notFoundMessage);
     throw new Error(code ? `The node cannot look this up now: ${message}.` : "The node does not answer. Try again.");
   });
 }
@@ -42,8 +44,9 @@ function showError(message) {
 export async function showReceipt(key, debtor, status, refreshStatus) {
   const [lookupNumber, oldClearCount] = [++lookupCount, clearCount];
   const fetchTrimmed = () => fetchReceipt(key.trim(), debtor, status);
+  const fetchTrimmedIfAbsent = (error) => (error instanceof NotFoundError ? fetchTrimmed() : Promise.reject(error));
   // Outer spaces usually come from pasting, but can be part of a batch id.
-  const request = debtor && key !== key.trim() ? fetchReceipt(key, debtor, status).catch(fetchTrimmed) : fetchTrimmed();
+  const request = debtor && key !== key.trim() ? fetchReceipt(key, debtor, status).catch(fetchTrimmedIfAbsent) : fetchTrimmed();
   const result = await request.catch((error) => error);
   // The page notices the loss of an entry only if its history root covers that entry.
   const { ledger_size } = result.position >= status.ledger_size ? await refreshStatus() : status;
