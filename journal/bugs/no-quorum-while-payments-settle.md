@@ -17,3 +17,6 @@ with such a clock proposes, and the others accept that for 30 s. So the ledger f
 A node whose own clock was behind also showed "Ledger time is ahead" on a healthy ledger, so that check now uses the median too.
 
 **Tests.** `testWrongClocks` on real processes, and `a_commit_refutes_a_lost_quorum_until_the_ledger_stalls`.
+
+**An even split.** A model tester set two of four clocks behind. Every voter then reports `lagging`, but only two are far from a node's median, so the console advised restoring the others, and `doctor` counted the correct half as faulty.
+With half of the clocks far from the median, both now say that the clocks have no majority. `evenly_split_clocks_blame_no_half_and_need_no_restore` tests that.

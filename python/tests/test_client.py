@@ -12,6 +12,7 @@ import ssl
 import threading
 import time
 import types
+import zoneinfo
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
@@ -208,6 +209,25 @@ def test_cancelled_is_final_only_from_more_than_f_voters(ledger, start_node):
         ledger.build_client(nodes[:1]).submit_batch(ledger.batch)
     with pytest.raises(meridel.BatchCancelledError, match="never will"):
         ledger.build_client(nodes).submit_batch(ledger.batch)
+
+
+@pytest.mark.parametrize(("month", "expected"), [(1, 60), (7, 120)])
+def test_a_batch_has_the_utc_offset_of_its_due_time(ledger, month, expected):
+    zone, bank = zoneinfo.ZoneInfo("Europe/Berlin"), ledger.batch.batch.debtor
+    client = meridel.Client(
+        ledger.genesis, bank, payment_key=Ed25519PrivateKey.generate(), business_time_zone=zone
+    )
+    client.rules_version = 4
+    due = datetime.datetime(datetime.datetime.now(zone).year + 1, month, 15, tzinfo=zone)
+    for not_before_ms in (int(due.timestamp()) * 1000, None):
+        signed = client.sign_batch(
+            "a",
+            due.date(),
+            [meridel.Transfer(bank, "EUR", 1)],
+            expires_at_ms=1 << 60,
+            not_before_ms=not_before_ms,
+        )
+        assert signed.batch.utc_offset_minutes == expected
 
 
 def test_refuses_a_replayed_read(ledger, start_node):

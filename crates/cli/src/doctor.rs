@@ -280,6 +280,12 @@ fn report_problem(problem: Option<Problem>, ok_detail: String) -> Result<Finding
 /// A voter reports a wrong clock only as `lagging`, and only once it would refuse most leaders' blocks.
 fn check_quorum(status: &NodeStatus, offsets: &[(BankId, Result<i128>)]) -> Result<Finding> {
     let (level, detail) = report_problem(status.find_quorum_problem(), status.describe_available_voters())?;
+    if status.are_clocks_split() {
+        return warn_if(
+            true,
+            format!("{detail}; only a trusted time source can show which clocks are wrong"),
+        );
+    }
     let peers = status.peers.iter().filter(|peer| peer.is_voter).map(|peer| (peer.bank, peer.state));
     let states = Vec::from_iter(peers.chain([(status.bank, status.state)]));
     let is_counted = |bank: &BankId| states.contains(&(*bank, MemberState::Voting));

@@ -200,7 +200,8 @@ impl Client {
     }
 
     /// Checks the limits, and signs with the payment key. A key in an HSM can block the thread for 10 s.
-    pub fn sign_batch(&self, batch: Batch) -> Result<SignedBatch, ClientError> {
+    /// The `utc_offset_minutes` of [`Self::build_batch`] becomes that of the time at which the batch is due.
+    pub fn sign_batch(&self, mut batch: Batch) -> Result<SignedBatch, ClientError> {
         let ClientInner { bank, payment_key, .. } = &*self.inner;
         let key = payment_key
             .as_ref()
@@ -208,6 +209,12 @@ impl Client {
         if batch.debtor != *bank {
             let message = format!("the debtor is {}, but the payment key belongs to {bank}", batch.debtor);
             return Err(ClientError::Invalid(ErrorCode::InvalidKey.with(message)));
+        }
+        let now_ms = get_unix_ms();
+        if batch.utc_offset_minutes == self.find_utc_offset_minutes(now_ms) {
+            let due_ms = batch.not_before_ms.unwrap_or(batch.date.get_start_ms().min(batch.expires_at_ms));
+            batch.utc_offset_minutes =
+                self.find_utc_offset_minutes(due_ms.min(batch.get_window_ms().end).max(now_ms));
         }
         batch.validate().map_err(ClientError::Invalid)?;
         batch.try_sign(key).map_err(|error| ClientError::Config(error.message))

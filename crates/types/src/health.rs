@@ -72,6 +72,13 @@ impl NodeStatus {
         errors_ms.filter(|(_, error_ms)| error_ms.unsigned_abs() > MAX_CLOCK_SKEW_MS.into()).collect()
     }
 
+    /// Returns true if half of the clocks or more are far from the median. No node can then tell which are right,
+    /// and each voter reports its own as wrong.
+    pub fn are_clocks_split(&self) -> bool {
+        let wrong_count = self.list_wrong_clocks().len();
+        wrong_count > 0 && 2 * wrong_count >= self.local.clock_offsets_ms.len()
+    }
+
     /// Only the node's own status has them.
     pub fn get_controls(&self, bank: BankId) -> Controls {
         self.local.restricted_members.get(&bank).copied().unwrap_or_default()
@@ -90,9 +97,12 @@ impl NodeStatus {
 
     /// Returns each voter that cannot vote, with the cause. A voter with a wrong clock reports only `Lagging`.
     pub fn describe_unavailable_voters(&self) -> Vec<(BankId, String)> {
-        let wrong_clocks = self.list_wrong_clocks();
+        let (wrong_clocks, are_clocks_split) = (self.list_wrong_clocks(), self.are_clocks_split());
         let describe_voter = |(bank, state): (BankId, MemberState)| match wrong_clocks.get(&bank) {
             Some(error_ms) if state == MemberState::Lagging => (bank, describe_clock_offset(*error_ms)),
+            None if state == MemberState::Lagging && are_clocks_split => {
+                (bank, "the clocks have no majority".into())
+            }
             _ => (bank, state.describe().into()),
         };
         self.list_unavailable_voters().into_iter().map(describe_voter).collect()
@@ -121,7 +131,9 @@ impl NodeStatus {
             *state == MemberState::Lagging && wrong_clocks.contains_key(bank)
         };
         let unavailable_voters = self.list_unavailable_voters();
-        let next_step = if !unavailable_voters.is_empty() && unavailable_voters.iter().all(has_wrong_clock) {
+        let next_step = if self.are_clocks_split() {
+            "check every voter's clock against a trusted time source, correct those that are wrong, and stop no other node"
+        } else if !unavailable_voters.is_empty() && unavailable_voters.iter().all(has_wrong_clock) {
             "correct the clocks of these voters, and stop no other node"
         } else if self.is_quorum_lost() {
             "restore these voters or this node's links to them, and stop no other node; \

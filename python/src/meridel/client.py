@@ -61,7 +61,7 @@ from .primitives import U64, BankId
 from .proofs import check_proof, verify_history_page, verify_read, verify_receipt
 from .signatures import PaymentKey, read_payment_key, read_secret_key
 from .transport import Node, Session, build_pinning_context, identity_lock, is_loopback, load_identity
-from .validation import read_genesis, sign_batch
+from .validation import read_genesis, sign_batch, validate_batch
 
 T = TypeVar("T")
 
@@ -394,7 +394,13 @@ class Client:
         batch = Batch(1, chain_id, self.bank, batch_id, date, atomic, tuple(transfers), expires_at_ms)
         batch = replace(batch, predecessor=predecessor, not_before_ms=not_before_ms)
         if self.rules_version >= _UTC_OFFSET_RULES_VERSION:
-            offset = datetime.datetime.now(self.business_time_zone).utcoffset() or datetime.timedelta()
+            # The offset can change before the batch is due.
+            validate_batch(batch)
+            start_ms = (date - datetime.date(1970, 1, 1)) // datetime.timedelta(milliseconds=1)
+            due_ms = min(start_ms, expires_at_ms) if not_before_ms is None else not_before_ms
+            due_seconds = max(min(due_ms, compute_window_ms(batch).stop) / 1000, time.time())
+            due_time = datetime.datetime.fromtimestamp(due_seconds, self.business_time_zone)
+            offset = due_time.utcoffset() or datetime.timedelta()
             batch = replace(batch, utc_offset_minutes=offset // datetime.timedelta(minutes=1))
         return sign_batch(batch, self._payment_key)
 

@@ -4,6 +4,7 @@ mod archive;
 mod auditor;
 mod bank_settings;
 mod ceremony;
+mod clocks;
 mod controls;
 mod failover;
 mod fixtures;
