@@ -13,6 +13,10 @@
 **Elsewhere.** The same review found these, which are now refused: SWIFTNet pilot services, test words in `MktPrctc`, `ClrSys`, `SvcLvl` and `LclInstrm`, a header that names
 another message type, an advice, a translated `/REJT/`, an Alliance copy or delivered message, and an unknown attribute.
 
+**Gaps of the first version.** A model tester had four more files paid. The walk skipped `AppHdr` as a part with its own table, so a `Document` in its descriptive `Rltd` passed. `Document` was a wrapper
+in any namespace, so Swift's xsys.011 was one. And attributes in a namespace were skipped for the sake of `xsi:schemaLocation`, which let `hub:mode="TEST"` and `xsi:type="TransmissionReport"` through.
+Now no part may enclose another, a wrapper's namespace may name no other message type, and attributes are compared by local name. An envelope's `xsi:type` is declared by its value, since declaring `type` would accept every report.
+
 **Left as it was.** `FedwireFundsOutgoing` wraps a delivered message, but public samples use it, and a delivered message names another debtor. A test BIC in
 `AppHdr/Fr` marks nothing, since a local cluster's members have such BICs. `Purp` describes the customer's payment, and a live payment can be a test of an account.
 

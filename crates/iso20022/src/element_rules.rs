@@ -1,7 +1,7 @@
 //! Applies the tables of `pacs_elements` and `envelope` to a message. An element that no table lists
 //! refuses its message, so a new schema or envelope cannot add an instruction that is ignored.
 
-use roxmltree::Node;
+use roxmltree::{Attribute, Node};
 
 use crate::{
     ParseOptions, Reason, Rejection,
@@ -27,7 +27,7 @@ pub(crate) enum Rule {
     Narrative,
     Time(TimeField),
     Children(Rules),
-    /// As `Children`, in any namespace. Only such an element may enclose the message.
+    /// As `Children`, in any namespace but that of another message. Only such an element may enclose the message.
     Wrapper(&'static Rules),
     /// The cause of the refusal.
     Refused(&'static str),
@@ -43,8 +43,11 @@ use Rule::*;
 const TEST_WORDS: &str = "TEST TESTING TST UAT PILOT TRAINING SANDBOX";
 const ADVICE_WORD: &str = "ADV";
 const ADVICE_CAUSE: &str = "the message is an advice of a payment that another message settles";
-/// The attributes without a namespace that cannot be an instruction.
-const DESCRIPTIVE_ATTRIBUTES: [&str; 2] = ["version", "id"];
+/// The local names of attributes that cannot be an instruction, including those of XML, XML Schema and SOAP.
+const DESCRIPTIVE_ATTRIBUTES: &str =
+    "version id lang space schemaLocation noNamespaceSchemaLocation encodingStyle mustUnderstand";
+const SCHEMA_INSTANCE_NAMESPACE: &str = "http://www.w3.org/2001/XMLSchema-instance";
+const QUOTE_CAUSE: &str = "only quotes the message that it encloses";
 
 pub(crate) fn has_name(element: Element, names: &str) -> bool {
     names.split(' ').any(|name| name == element.get_name())
@@ -71,6 +74,14 @@ fn is_other_message_type(text: &str) -> bool {
     area.len() == 4
         && number.bytes().all(|byte| byte.is_ascii_digit())
         && !(area.eq_ignore_ascii_case("pacs") && matches!(number, "008" | "009"))
+}
+
+/// Whether `namespace` is the schema of another message, such as `urn:swift:xsd:xsys.011.001.01`.
+/// The business areas `head` and `nvlp` define headers and envelopes.
+fn is_other_message_namespace(namespace: &str) -> bool {
+    namespace.split([':', '/', '$']).any(|segment| {
+        is_other_message_type(segment) && !segment.starts_with("head.") && !segment.starts_with("nvlp.")
+    })
 }
 
 /// Returns the text of each element without child elements, from `element` down.
@@ -108,7 +119,7 @@ impl<'a> Instructions<'a> {
         );
         let mut checker = Checker {
             parts: parts.iter().map(|(part, _)| part.0).collect(),
-            ancestors: parts.iter().flat_map(|(part, _)| part.0.ancestors()).collect(),
+            ancestors: parts.iter().flat_map(|(part, _)| part.0.ancestors().skip(1)).collect(),
             declared_names: Some(&options.envelope_elements),
             accepts_test_messages: options.accepts_test_messages,
             test_marker: None,
@@ -162,35 +173,46 @@ impl<'a> Checker<'a, '_> {
         reject_element(element, Reason::Malformed, &cause)
     }
 
+    fn check_attribute(&self, element: Element, attribute: Attribute) -> Result<(), Rejection> {
+        let (kind, name, is_known) = match (attribute.namespace(), attribute.name()) {
+            // It gives an envelope's element another meaning, whereas a message's schema fixes every type.
+            (Some(SCHEMA_INSTANCE_NAMESPACE), "type") => {
+                let name = attribute.value().rsplit(':').next().unwrap_or_default().trim();
+                ("xsi:type", name, self.declared_names.is_none() || name == element.get_name())
+            }
+            (_, name) => (
+                "attribute",
+                name,
+                DESCRIPTIVE_ATTRIBUTES.split(' ').any(|known| known.eq_ignore_ascii_case(name)),
+            ),
+        };
+        if is_known || self.is_declared(name) {
+            return Ok(());
+        }
+        Err(self
+            .reject_unknown(element, &format!("has {}, which is not a known {kind}", quote_excerpt(name))))
+    }
+
     fn check_children(&mut self, parent: Element<'a>, rules: Rules) -> Result<(), Rejection> {
         if let Some(text) = parent.list_texts().map(str::trim).find(|text| !text.is_empty()) {
             let cause =
                 format!("{:.40} has the text {}, expected elements", parent.get_name(), quote_excerpt(text));
             return Err(parent.add_location(Reason::Malformed.with(cause)));
         }
-        for attribute in parent.0.attributes().filter(|attribute| attribute.namespace().is_none()) {
-            let name = attribute.name();
-            if !DESCRIPTIVE_ATTRIBUTES.iter().any(|known| known.eq_ignore_ascii_case(name))
-                && !self.is_declared(name)
-            {
-                let description = format!("has {}, which is not a known attribute", quote_excerpt(name));
-                return Err(self.reject_unknown(parent, &description));
-            }
-        }
+        parent.0.attributes().try_for_each(|attribute| self.check_attribute(parent, attribute))?;
         for child in parent.list_all_children() {
+            let encloses_message = self.declared_names.is_some() && self.ancestors.contains(&child.0);
             if self.parts.contains(&child.0) {
+                if encloses_message {
+                    return Err(reject_element(child, Reason::Other, QUOTE_CAUSE));
+                }
                 continue;
             }
-            let encloses_message = self.declared_names.is_some() && self.ancestors.contains(&child.0);
             let declared_rule = if encloses_message { Wrapper(&ENVELOPE) } else { Descriptive };
             match find_rule(child, rules).or(self.is_declared(child.get_name()).then_some(declared_rule)) {
                 None => return Err(self.reject_unknown(child, "is not a known element")),
                 Some(rule) if encloses_message && !matches!(rule, Wrapper(_) | Refused(_)) => {
-                    return Err(reject_element(
-                        child,
-                        Reason::Other,
-                        "only quotes the message that it encloses",
-                    ));
+                    return Err(reject_element(child, Reason::Other, QUOTE_CAUSE));
                 }
                 Some(rule) => self.apply_rule(parent, child, rule)?,
             }
@@ -201,6 +223,13 @@ impl<'a> Checker<'a, '_> {
     fn apply_rule(&mut self, parent: Element<'a>, child: Element<'a>, rule: Rule) -> Result<(), Rejection> {
         match rule {
             Descriptive => Ok(()),
+            Wrapper(_) if is_other_message_namespace(child.get_namespace()) => {
+                let namespace = quote_excerpt(child.get_namespace());
+                let cause = format!(
+                    "is in the namespace {namespace} of another message, which only quotes a payment"
+                );
+                Err(reject_element(child, Reason::Other, &cause))
+            }
             Wrapper(rules) => self.check_children(child, rules),
             Service => list_leaf_texts(child).try_for_each(|name| self.check_service(child, &name)),
             MessageType => list_leaf_texts(child).try_for_each(|text| match &text {

@@ -117,6 +117,43 @@ fn an_unknown_envelope_is_refused_until_it_is_declared() {
 }
 
 #[test]
+fn a_document_inside_a_header_or_another_message_is_a_quotation() {
+    let document = get_document(PACS009);
+    let envelope_elements = ["AppHdr", "Rltd", "Document", "Notice"].map(String::from).into();
+    let options = ParseOptions { envelope_elements, ..ParseOptions::default() };
+    for message in [
+        format!("<Envelope><AppHdr><Rltd>{document}</Rltd></AppHdr></Envelope>"),
+        format!("<AppHdr><Sgntr>{document}</Sgntr></AppHdr>"),
+        format!("<Document xmlns='urn:swift:xsd:xsys.011.001.01'><Body>{document}</Body></Document>"),
+        format!("<Envelope><Document xmlns='urn:swift:xsd:$xsys.011.001.01'/>{document}</Envelope>"),
+        format!("<Message xmlns='urn:iso:std:iso:20022:tech:xsd:admi.002.001.01'>{document}</Message>"),
+    ] {
+        assert_refused_with_batch(&message, Reason::Other, "only quotes");
+        assert_rejected(parse_with_options(&message, &options), Reason::Other, "only quotes");
+    }
+}
+
+#[test]
+fn an_attribute_in_a_namespace_is_checked_like_any_other() {
+    let namespaces = "xmlns:hub='urn:hub' xmlns:xsi='http://www.w3.org/2001/XMLSchema-instance'";
+    let wrap = |attributes| format!("<Message {namespaces} {attributes}>{}</Message>", get_document(PACS009));
+    for (attribute, name) in [("hub:mode='TEST'", "mode"), ("xsi:type='hub:Report'", "Report")] {
+        assert_refused_with_batch(&wrap(attribute), Reason::Malformed, name);
+        let options = ParseOptions { envelope_elements: vec![name.into()], ..ParseOptions::default() };
+        assert_eq!(parse_with_options(&wrap(attribute), &options), parse_xml(PACS009));
+    }
+    let annotate =
+        |attribute| replace_first(PACS009, "<GrpHdr", &format!("<GrpHdr {namespaces} {attribute}"));
+    assert_refused_with_batch(&annotate("hub:mode='TEST'"), Reason::Malformed, "mode");
+    for message in [
+        wrap("xsi:type='hub:Message' xsi:schemaLocation='urn:hub hub.xsd' xml:lang='en' hub:Id='1'"),
+        annotate("xsi:type='GroupHeader93'"),
+    ] {
+        assert_eq!(parse_xml(&message), parse_xml(PACS009), "{message}");
+    }
+}
+
+#[test]
 fn live_instructions_are_read_in_known_envelopes() {
     let document = get_document(PACS009);
     for message in [
@@ -129,6 +166,9 @@ fn live_instructions_are_read_in_known_envelopes() {
             "<s:Envelope xmlns:s='urn:soap' version='1'><s:Header/><s:Body>{document}</s:Body></s:Envelope>"
         ),
         format!("<BizMsgEnvlp><Hdr><AppHdr/></Hdr><Doc>{document}</Doc></BizMsgEnvlp>"),
+        format!(
+            "<BizMsgEnvlp xmlns='urn:iso:std:iso:20022:tech:xsd:nvlp.001.001.01'>{document}</BizMsgEnvlp>"
+        ),
     ] {
         assert_eq!(parse_xml(&message), parse_xml(PACS009), "{message}");
     }
