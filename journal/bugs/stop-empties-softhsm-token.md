@@ -18,4 +18,8 @@ A second signal ends the wait. Two within 100 ms count as one, since `timeout` s
 
 Python killed its helper process on an interrupt, also during the login. It now only closes the pipe then.
 
-**Tests.** `every_command_outlasts_a_stalled_login_unless_a_second_signal_arrives`, `a_login_that_never_ends_does_not_prevent_a_stop` and `test_interrupt_kills_no_child_during_its_login`.
+**`doctor --node-config`** logs in from a child process. A model tester emptied a token with one SIGTERM in a container: the parent died at once, and the end of the PID namespace killed the child.
+The parent now counts the child as a login, closes its input at a stop, and waits for it. Forwarding the signal would not do: the child may be another user, and a supervisor's own signal to it would be the second.
+The child's earlier `raise(SIGTERM)` at the end of its input had that fault too, so it now waits for the login directly.
+
+**Tests.** `doctor_outlasts_a_stalled_login_of_its_child`, `every_command_outlasts_a_stalled_login_unless_a_second_signal_arrives`, `a_login_that_never_ends_does_not_prevent_a_stop` and `test_interrupt_kills_no_child_during_its_login`.

@@ -3,13 +3,17 @@
 use std::{
     ffi::c_int,
     io::Write,
-    process::ExitCode,
-    sync::atomic::{AtomicBool, Ordering},
+    process::{ChildStdin, ExitCode},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
     time::{Duration, Instant},
 };
 
-use meridel_keystore::{finish_token_writes, has_used_hsm};
+use anyhow::{Context, Result};
+use meridel_keystore::{TokenWrite, finish_token_writes, has_used_hsm};
 use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM},
     iterator::Signals,
@@ -25,6 +29,8 @@ const NOTE_DELAY: Duration = Duration::from_secs(1);
 const DUPLICATE_SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
 
 static HAS_FATAL_SIGNAL: AtomicBool = AtomicBool::new(false);
+/// Closing it stops the child that runs `stop_at_end_of_input`.
+static CHILD_INPUT: Mutex<Option<ChildStdin>> = Mutex::new(None);
 
 /// From now on, a signal that would end the process first waits for a login, and a second one ends that wait.
 /// A server has installed its own handlers by then, and keeps them.
@@ -77,7 +83,28 @@ fn serve_signals(mut signals: Signals, fatal_signals: &[c_int]) {
     }
 }
 
+/// Sends `request` to a child that may then log in. Keep the result until that child has ended: a stop closes `input`
+/// and waits for the child, because the end of a container's main process kills all others.
+pub fn send_child_request(input: ChildStdin, request: &str) -> Result<TokenWrite> {
+    let mut child_input = CHILD_INPUT.lock().expect("no holder of the lock panics");
+    let token_write = TokenWrite::try_start().context("the process is stopping")?;
+    // If the child has failed, its status is the better error.
+    let _ = writeln!(child_input.insert(input), "{request}");
+    Ok(token_write)
+}
+
+/// Runs in a child. The end of the input is not counted as a signal, since a supervisor may signal the child too.
+pub fn stop_at_end_of_input() {
+    let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+    // The parent prints the note.
+    finish_token_writes(LOGIN_TIMEOUT);
+    let _ = emulate_default_handler(SIGTERM);
+}
+
 fn wait_for_logins() {
+    // After this call, `send_child_request` stores no input.
+    finish_token_writes(Duration::ZERO);
+    CHILD_INPUT.lock().expect("no holder of the lock panics").take();
     if finish_token_writes(NOTE_DELAY) {
         return;
     }

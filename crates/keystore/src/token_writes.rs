@@ -32,20 +32,25 @@ pub fn finish_token_writes(timeout: Duration) -> bool {
     result.expect("no holder of the lock panics").0.write_count == 0
 }
 
-/// A write is in progress while this value lives.
-pub(crate) struct TokenWrite(());
+/// A write is in progress while this value lives. A parent holds one for a child process that may log in.
+pub struct TokenWrite(());
 
 impl TokenWrite {
     pub(crate) fn start() -> Result<Self, TokenError> {
+        Self::try_start().ok_or_else(|| TokenError::Other("the process is stopping".into()))
+    }
+
+    /// Returns `None` once `finish_token_writes` has been called.
+    pub fn try_start() -> Option<Self> {
         let mut state = lock(&STATE);
         if state.is_stopping {
-            return Err(TokenError::Other("the process is stopping".into()));
+            return None;
         }
         if let Some(hook) = state.first_write_hook.take() {
             hook();
         }
         state.write_count += 1;
-        Ok(Self(()))
+        Some(Self(()))
     }
 }
 

@@ -24,6 +24,7 @@ use super::{
 };
 use crate::{
     backup::{check_completeness, check_identity, check_store, is_empty_directory},
+    exit::{send_child_request, stop_at_end_of_input},
     key_history::UsedKeys,
     output::write_stdout,
     privileged_ports::check_privileged_ports,
@@ -56,11 +57,10 @@ impl NodeChecker {
     }
 
     pub(super) fn run_checks(mut self, facts: &LedgerFacts) -> Result<Vec<Check>> {
-        let (Some(mut input), Some(output)) = (self.0.stdin.take(), self.0.stdout.take()) else {
+        let (Some(input), Some(output)) = (self.0.stdin.take(), self.0.stdout.take()) else {
             unreachable!("both are pipes")
         };
-        // If the child has failed, its status is the better error.
-        let _ = writeln!(input, "{}", serde_json::to_string(facts)?);
+        let _token_write = send_child_request(input, &serde_json::to_string(facts)?)?;
         // An HSM's module may print too.
         let lines = Vec::from_iter(BufReader::new(output).split(b'\n').map_while(Result::ok));
         let status = self.0.wait()?;
@@ -71,12 +71,9 @@ impl NodeChecker {
 
 /// Runs the child.
 pub fn serve_node_checks(path: &Path, arguments: &DoctorArguments) -> Result<()> {
-    // The input closes at once if the client's configuration is unusable, and later if the parent is killed.
+    // The input closes at once if the client's configuration is unusable, and later if the parent stops.
     let Some(line) = io::stdin().lines().next() else { return Ok(()) };
-    thread::spawn(|| {
-        let _ = io::copy(&mut io::stdin(), &mut io::sink());
-        signal_hook::low_level::raise(signal_hook::consts::SIGTERM)
-    });
+    thread::spawn(stop_at_end_of_input);
     let mut checks = Checks::default();
     check_node(&mut checks, path, &serde_json::from_str(&line?)?, arguments);
     write_stdout(format!("\n{}\n", serde_json::to_string(&checks.0)?).as_bytes())

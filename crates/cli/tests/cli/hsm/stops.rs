@@ -1,6 +1,6 @@
 //! A stop waits for a login in progress, during which SoftHSM rewrites its token.
 
-use std::{os::unix::process::ExitStatusExt, process::Stdio, thread, time::Duration};
+use std::{fs, os::unix::process::ExitStatusExt, process::Stdio, thread, time::Duration};
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -50,6 +50,33 @@ fn every_command_outlasts_a_stalled_login_unless_a_second_signal_arrives() {
         let expected = if is_killed { (None, Some(signal.as_raw())) } else { (Some(0), None) };
         assert_eq!((status.code(), status.signal()), expected, "{command}");
     }
+}
+
+/// The end of a container's main process kills its children, and a supervisor may signal each process itself.
+#[test]
+fn doctor_outlasts_a_stalled_login_of_its_child() {
+    let mut consortium = HsmConsortium::create(4);
+    (1..4).for_each(|index| consortium.start_node(index));
+    let workspace = &consortium.workspace;
+    // Without a payment key, only the child logs in.
+    let config = workspace.read_file("banks/B001ZZT0/client.toml");
+    let lines = Vec::from_iter(config.lines().filter(|line| !line.starts_with("payment_key")));
+    workspace.write_file("banks/B001ZZT0/client.toml", lines.join("\n"));
+    workspace.write_file("fault", "login");
+    workspace.write_file("fault.logins", "");
+    let command = format!("doctor {} --node-config banks/B001ZZT0/node.toml", get_config(0));
+    let mut process = ChildGuard(workspace.build_command(&command).stdout(Stdio::null()).spawn().unwrap());
+    consortium.wait_for_log("fault.logins", ".");
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", process.0.id())).unwrap();
+    let child_pid = Pid::from_raw(children.trim().parse().unwrap()).unwrap();
+    for pid in [Pid::from_child(&process.0), child_pid] {
+        kill_process(pid, Signal::TERM).unwrap();
+        thread::sleep(STALL_DURATION);
+        assert_eq!(process.0.try_wait().unwrap(), None, "after SIGTERM to {pid:?}");
+    }
+    workspace.write_file("fault", "");
+    wait_until(|| process.0.try_wait().unwrap().is_some());
+    assert_eq!(process.0.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
 }
 
 #[test]
