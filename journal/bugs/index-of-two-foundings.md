@@ -36,6 +36,9 @@ another name contains: a fork's longer name would otherwise delete the range tha
 **Elsewhere.** A fresh query skipped the comparison of roots if the chain had become longer than its read, which also happens when a filled gap joins a longer fork.
 It now makes a second read, unless this process has itself appended the last page.
 
+**A waiting feed.** `wait_for_movements` asked a node about the index only at its start, so a model tester's segment that joined during the wait was returned as a credit. Each page is now read
+from a snapshot that ends with a page which this process has verified, or that a node confirms. A gateway's own pages therefore cost no further request. Python checks the index in each query.
+
 **Repair.** A contradicted index had to be deleted by hand. Now a fresh read decides which segments go, since a single node's page may itself be of the other history. The call that found the
 contradiction still fails, because a ledger that has lost entries is an incident.
 

@@ -99,20 +99,31 @@ impl HistoryIndex {
         .await
     }
 
-    async fn read_indexed_page(&self, query: FeedQuery) -> Result<MovementPage> {
-        let snapshot = self.get_snapshot();
+    async fn read_indexed_page(&self, query: FeedQuery, snapshot: Arc<Snapshot>) -> Result<MovementPage> {
         let ledger_size = snapshot.get_size();
         Ok(self.start_page(query, snapshot).await?.finish(ledger_size, false))
     }
 
-    /// Returns true if a node proves that the index is a prefix of its history. It needs no quorum.
-    async fn is_confirmed_by_node(&self) -> bool {
-        let snapshot = self.get_snapshot();
+    /// Returns true if a node proves that `snapshot` is a prefix of its history. It needs no quorum.
+    async fn is_confirmed_by_node(&self, snapshot: &Snapshot) -> bool {
         let Ok(Some(mut page)) = self.client.poll_history(snapshot.get_size().saturating_sub(1)).await else {
             return false;
         };
         page.frontier.push(page.entries[0].compute_leaf_hash());
         page.frontier == snapshot.state.frontier
+    }
+
+    /// Returns `None` if the index may be of another history. Entries below `stored_size` need a new proof in any case.
+    async fn read_proven_page(&self, query: FeedQuery, stored_size: u64) -> Result<Option<MovementPage>> {
+        // A segment can join the index at any time, so the page is read from the snapshot that was checked.
+        let snapshot = self.get_snapshot();
+        let is_proven = query.cursor >= snapshot.get_size()
+            || (query.cursor >= stored_size && self.ends_with_certified_page(&snapshot))
+            || self.is_confirmed_by_node(&snapshot).await;
+        if !is_proven {
+            return Ok(None);
+        }
+        self.read_indexed_page(query, snapshot).await.map(Some)
     }
 
     async fn read_fresh_page(&self, query: FeedQuery) -> Result<MovementPage> {
@@ -148,7 +159,7 @@ impl HistoryIndex {
                 Err(IndexError::Io { .. }) => return self.read_fresh_page(query).await,
                 result => result?,
             }
-            self.read_indexed_page(query).await
+            self.read_indexed_page(query, self.get_snapshot()).await
         })
         .await
     }
@@ -158,14 +169,15 @@ impl HistoryIndex {
     pub async fn wait_for_movements(&self, query: FeedQuery, timeout: Duration) -> Result<MovementPage> {
         let deadline = Instant::now() + timeout;
         let follow_index = async {
-            let mut query = query;
-            // The stored entries may be of an earlier founding with this genesis, which a fresh read reports.
-            if query.cursor < self.get_size() && !self.is_confirmed_by_node().await {
-                return std::future::pending().await;
-            }
+            let (mut query, stored_size) = (query, self.get_size());
             loop {
                 self.wait_for_growth(query.cursor).await;
-                let page = self.retry_after_damage(|| self.read_indexed_page(query)).await?;
+                let Some(page) =
+                    self.retry_after_damage(|| self.read_proven_page(query, stored_size)).await?
+                else {
+                    // A fresh read reports the divergence, or answers if that node only lags.
+                    return std::future::pending().await;
+                };
                 if !page.movements.is_empty() {
                     return Ok(page);
                 }

@@ -181,6 +181,10 @@ impl HistoryIndex {
         self.shared.store.get_snapshot()
     }
 
+    pub(crate) fn ends_with_certified_page(&self, snapshot: &Snapshot) -> bool {
+        self.shared.store.ends_with_certified_page(snapshot)
+    }
+
     pub(crate) fn report_divergence(&self, cause: String) -> IndexError {
         self.shared.store.report_divergence(cause)
     }
@@ -402,7 +406,7 @@ impl HistoryIndex {
         let confirmed_ms = compute_confirmed_time_ms(read.ledger.time_ms);
         let snapshot = self.catch_up(read.ledger).await?;
         // Segments that have joined the chain since the read can end after it, so no root has checked them.
-        if snapshot.get_size() > read.ledger.size && !self.shared.store.ends_with_certified_page(&snapshot) {
+        if snapshot.get_size() > read.ledger.size && !self.ends_with_certified_page(&snapshot) {
             self.check_prefix(&snapshot.state, self.client.read_state(None, false).await?.ledger).await?;
         }
         // A stale statement ends at the last entry in any case, and an idle ledger then causes no write.

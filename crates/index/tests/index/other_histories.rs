@@ -1,6 +1,6 @@
 //! Segments of another certified history with the same genesis.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::Duration};
 
 use meridel_index::{FeedQuery, Freshness, HistoryIndex, IndexError, LookupKey, LookupQuery};
 use meridel_types::api::Request;
@@ -158,4 +158,19 @@ async fn longer_fork_behind_a_gap_hides_no_entry() {
     let error = count_transfers(&index, "new-1").await.unwrap_err();
     assert!(matches!(error, IndexError::Diverged { .. }), "{error}");
     assert_eq!(count_transfers(&index, "new-1").await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn segment_of_a_fork_that_joins_during_a_wait_is_not_returned() {
+    let fixture = Fixture::start(0).await;
+    index_payments(&fixture, &["shared"]).await;
+    let (_, path, content) = discard_history(&fixture, &[&["old-1"]]).await;
+    let index = index_payments(&fixture, &[]).await;
+    let wait = index.wait_for_movements(FeedQuery::new(get_bank(0), 1), Duration::from_secs(60));
+    let insert_segment = async {
+        fs::write(path, content).unwrap();
+        index.save_records().await.unwrap();
+    };
+    let (result, ()) = tokio::join!(biased; wait, insert_segment);
+    assert!(matches!(result, Err(IndexError::Diverged { .. })), "{result:?}");
 }
