@@ -160,7 +160,7 @@ impl Client {
     /// Returns `ClientError::Invalid` with `NotFound` if the verified state has no such account.
     pub async fn get_balance(&self, bank: BankId, currency: Currency) -> Result<Balance, ClientError> {
         if self.get_genesis().find_exponent(currency).is_none() {
-            let message = format!("the ledger does not settle {currency}");
+            let message = format!("{bank} has no {currency} account: the ledger does not settle {currency}");
             return Err(ClientError::Invalid(ErrorCode::NotFound.with(message)));
         }
         let read = self.read_state(Some(bank), false).await?;
