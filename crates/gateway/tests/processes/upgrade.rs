@@ -4,7 +4,7 @@ use std::fs;
 
 use meridel_iso20022::{Directory, OriginalMessage, ParseOptions, parse_payment_file};
 use meridel_types::{Batch, Receipt, Signature, SignedBatch, encode};
-use rusqlite::{Connection, params};
+use rusqlite::{Connection, config::DbConfig, params};
 
 use crate::{fixture::*, held_payments::list_held_ids};
 
@@ -33,6 +33,11 @@ impl OldJournal {
         let owner = [client.get_verifier().get_chain_id().to_string(), client.get_bank().to_string()];
         connection.execute("INSERT INTO owner VALUES (?, ?, randomblob(16))", owner).unwrap();
         Self(connection)
+    }
+
+    /// Keeps the write-ahead log, as the gateway of 0.1.0 does when it exits.
+    fn close_without_checkpoint(self) {
+        self.0.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).unwrap();
     }
 
     fn add_message(&self, batch: &Batch, original: &OriginalMessage, result: Option<Vec<u8>>) {
@@ -256,14 +261,30 @@ fn version_1_payments_keep_their_order_whichever_is_sent_again_first() {
 }
 
 #[apply(register_test!)]
-fn backup_of_a_version_1_journal_names_its_version() {
-    let cluster = Cluster::create();
-    OldJournal::create(&cluster);
+fn pending_payment_in_the_write_ahead_log_survives_a_refused_conversion_and_backup() {
+    let cluster = Cluster::start();
+    let (journal, path) = (OldJournal::create(&cluster), cluster.get_journal_path(0));
+    journal.add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
+    journal.close_without_checkpoint();
+    let lock = fs::File::create(path.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    let error = meridel_gateway::journal::Journal::open(&cluster.open_client(0), &path, None).err().unwrap();
+    assert!(format!("{error:#}").contains("upgrade that gateway first"), "{error:#}");
+    lock.unlock().unwrap();
     let config_path = cluster.devnet.get_node(0).get_directory().join("gateway.toml");
     fs::write(&config_path, CONFIG).unwrap();
     let error =
         meridel_gateway::create_backup(&config_path, &config_path.with_extension("backup")).err().unwrap();
     assert!(format!("{error:#}").contains("its version is 1"), "{error:#}");
+
+    // A resent payment would also settle if the journal had lost it, so the barrier is checked first.
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("next", &[(0, 10)])).status, 202);
+    gateway.assert_behind_barrier("next");
+    assert_eq!(list_held_ids(&gateway), ["intact"]);
+    assert_eq!(gateway.post_json("", &build_json("intact", &[(0, 5)])).status, 200);
+    gateway.wait_for_position("next");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 15);
 }
 
 /// Earlier releases merged two rows with ditto marks in an ignored column into this transfer.
