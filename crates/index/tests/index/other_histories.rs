@@ -6,7 +6,7 @@ use meridel_index::{FeedQuery, Freshness, HistoryIndex, IndexError, LookupKey, L
 use meridel_types::api::Request;
 
 use crate::{
-    Fixture,
+    Fixture, build_statement_query,
     mock_node::{Reply, get_bank},
 };
 
@@ -43,13 +43,34 @@ async fn count_transfers(index: &HistoryIndex, batch_id: &str) -> Result<usize, 
 #[tokio::test]
 async fn first_segment_of_an_earlier_founding_is_replaced() {
     // The old segment replaces the first new one, or lies beside a longer chain.
-    for (old_batch_ids, expected) in [(&["old-0"][..], None), (&["old-0", "old-1"], Some(1))] {
+    let cases = [(&["old-0"][..], true), (&["old-0", "old-1"], false)];
+    for ((old_batch_ids, expects_divergence), query_kind) in
+        itertools::iproduct!(cases, ["lookup", "feed", "statement"])
+    {
         let fixture = Fixture::start(0).await;
         let (_, path, content) = discard_history(&fixture, &[old_batch_ids]).await;
         index_payments(&fixture, &["new-0"]).await;
         index_payments(&fixture, &["new-1", "new-2"]).await;
         fs::write(path, content).unwrap();
-        assert_eq!(count_transfers(&fixture.open_index(), "new-0").await.ok(), expected);
+
+        // The first query repairs the index, so each kind of query needs a fixture of its own.
+        let (index, statement) = (fixture.open_index(), build_statement_query(0..u64::MAX));
+        if expects_divergence {
+            let error = match query_kind {
+                "lookup" => count_transfers(&index, "new-0").await.unwrap_err(),
+                "feed" => {
+                    index.read_feed(FeedQuery::new(get_bank(0), 0), Freshness::Fresh).await.unwrap_err()
+                }
+                _ => index.write_statement(&statement, Freshness::Fresh, std::io::sink()).await.unwrap_err(),
+            };
+            assert!(matches!(error, IndexError::Diverged { .. }), "{query_kind}: {error}");
+        } else {
+            match query_kind {
+                "lookup" => assert_eq!(count_transfers(&index, "new-0").await.unwrap(), 1),
+                "feed" => fixture.check_feed(&index).await,
+                _ => fixture.check_statement(&index, 0..u64::MAX).await,
+            }
+        }
         let index = fixture.open_index();
         assert_eq!(count_transfers(&index, "new-0").await.unwrap(), 1);
         fixture.check_feed(&index).await;
