@@ -74,6 +74,10 @@ fn links_the_last_part_and_the_directory_of_a_file_decide_the_owner() {
         os::unix::fs::{lchown, symlink},
     };
     if !rustix::process::geteuid().is_root() {
+        assert!(
+            std::env::var_os("MERIDEL_TEST_REQUIRE_PRIVILEGES").is_none(),
+            "the test does not run as root"
+        );
         return eprintln!("skipped: only root can give a file away");
     }
     let directory = tempfile::tempdir().unwrap();

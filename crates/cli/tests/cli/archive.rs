@@ -9,7 +9,9 @@ use std::{
 use meridel_devnet::{Devnet, Node};
 use meridel_storage::DiskStore;
 
-use crate::harness::{PROGRAM, READY_TIMEOUT, Workspace, get_bank, get_config, wait_until};
+use crate::harness::{
+    PROGRAM, READY_TIMEOUT, Workspace, get_bank, get_config, report_skipped_test, wait_until,
+};
 
 const NAMESPACE_VARIABLE: &str = "MERIDEL_TEST_IN_MOUNT_NAMESPACE";
 const SEGMENT_PAGE_COUNT: u64 = 2048;
@@ -28,7 +30,7 @@ fn run_in_mount_namespace(test: fn(&Fixture)) {
         command
     };
     if !build_command().arg("true").status().unwrap().success() {
-        return eprintln!("skipped: this user can create no mount namespace");
+        return report_skipped_test("this user can create no mount namespace");
     }
     // The test cannot delete its mount points.
     let directory = tempfile::tempdir().unwrap();

@@ -28,6 +28,7 @@ pub const FIXTURE_ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtu
 const ARCHIVE_NAME: &str = "cluster.tar.xz";
 const BACKUP_ARCHIVE_NAME: &str = "backup.tar.xz";
 const NODE_CONFIG: &str = "--node-config banks/B001ZZT0/node.toml";
+const DATA_DIRECTORY: &str = "banks/B001ZZT0/data";
 const SCHEMES: [SignatureScheme; 2] = [SignatureScheme::Ed25519, SignatureScheme::Bls12381];
 const RELEASE_COUNT: usize = 4;
 const VOTER_COUNT: usize = 5;
@@ -169,15 +170,26 @@ fn backup_refuses_a_directory_of_the_first_release_and_changes_nothing() {
     for fixture in list_fixtures().into_iter().filter(|fixture| is_first_release(fixture)) {
         let workspace = Workspace::new();
         unpack_archive(&fixture.join(ARCHIVE_NAME), &workspace);
-        let read_data = || {
-            let mut archive = tar::Builder::new(Vec::new());
-            archive.append_dir_all("data", workspace.get_path("banks/B001ZZT0/data")).unwrap();
-            archive.into_inner().unwrap()
-        };
+        let read_data = || workspace.read_directory_tree(DATA_DIRECTORY);
         let original = read_data();
         let backup = format!("backup {NODE_CONFIG} --output-directory backup");
         workspace.run_failing(&backup, "back it up with the program of 0.1.0");
         assert!(!workspace.get_path("backup").exists() && read_data() == original);
+    }
+}
+
+/// An operator who runs the new `doctor` before an upgrade must still be able to start the earlier release.
+#[test]
+fn doctor_verifies_a_directory_of_the_first_release_and_changes_nothing() {
+    for fixture in list_fixtures().into_iter().filter(|fixture| is_first_release(fixture)) {
+        let cluster = StoredCluster::open(fixture, SHORT_OUTAGE_MS);
+        let read_data = || cluster.workspace.read_directory_tree(DATA_DIRECTORY);
+        let original = read_data();
+        let output =
+            cluster.workspace.run_command(&format!("doctor {} {NODE_CONFIG} --verify-data", get_config(0)));
+        let text = String::from_utf8(output.stdout).unwrap();
+        assert!(text.contains("ok      data"), "{text}");
+        assert!(read_data() == original, "doctor changed {DATA_DIRECTORY}");
     }
 }
 
@@ -188,8 +200,7 @@ fn backup_of_a_stored_directory_keeps_its_format_version_and_its_duplicate_table
         unpack_archive(&fixture.join(ARCHIVE_NAME), &workspace);
         workspace.run_json(&format!("backup {NODE_CONFIG} --output-directory backup"));
         let read_files = |name: &Path| {
-            ["banks/B001ZZT0/data", "backup"]
-                .map(|root| std::fs::read(workspace.get_path(root).join(name)).unwrap())
+            [DATA_DIRECTORY, "backup"].map(|root| std::fs::read(workspace.get_path(root).join(name)).unwrap())
         };
         let [original, copy] = read_files(Path::new("manifest"));
         assert_eq!(copy[8..12], original[8..12]);

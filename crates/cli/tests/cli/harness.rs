@@ -78,6 +78,13 @@ impl Workspace {
         fs::read_to_string(self.get_path(name)).unwrap()
     }
 
+    /// Returns a tar archive of the directory `name`, with the content, mode and modification time of each file.
+    pub fn read_directory_tree(&self, name: &str) -> Vec<u8> {
+        let mut archive = tar::Builder::new(Vec::new());
+        archive.append_dir_all(name, self.get_path(name)).unwrap();
+        archive.into_inner().unwrap()
+    }
+
     /// `arguments` is split at white space.
     pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(&self.program);
@@ -184,6 +191,14 @@ impl Workspace {
     pub fn pass_motion(&self, action: &str) -> Value {
         self.run_json(&format!("motion submit {} {}", get_config(0), self.prepare_motion(action, 4)))["decision"].take()
     }
+}
+
+/// Reports that a test lacks a privilege. Panics if `MERIDEL_TEST_REQUIRE_PRIVILEGES` is set, as in `.ci/run`.
+#[track_caller]
+pub fn report_skipped_test(reason: &str) {
+    const VARIABLE: &str = "MERIDEL_TEST_REQUIRE_PRIVILEGES";
+    assert!(std::env::var_os(VARIABLE).is_none(), "{VARIABLE} is set, but {reason}");
+    eprintln!("skipped: {reason}");
 }
 
 pub fn request_stop(process: &Child) {

@@ -81,6 +81,8 @@ fn doctor_fails_for_a_node_of_an_earlier_release_and_names_that_cause() {
     let devnet = workspace.start_cluster(4);
     devnet.get_node(0).stop().unwrap();
     let doctor = format!("doctor {} --node-config {NODE_CONFIG} --verify-data", get_config(0));
+    let read_data = || workspace.read_directory_tree("banks/B001ZZT0/data");
+    let original = read_data();
     workspace.run_failing(&doctor, "1 of ");
 
     let listener = TcpListener::bind(&devnet.get_node(0).get_member().addresses.stream).unwrap();
@@ -102,6 +104,7 @@ fn doctor_fails_for_a_node_of_an_earlier_release_and_names_that_cause() {
         !output.status.success() && text.contains("ok      data") && !text.contains("variant tag"),
         "{text}"
     );
+    assert!(read_data() == original, "doctor changed the data directory");
 }
 
 #[test]

@@ -9,14 +9,14 @@ use std::{
 use meridel_client::{Client, ClientConfig};
 use meridel_devnet::Devnet;
 
-use crate::harness::{READY_TIMEOUT, Workspace, get_config};
+use crate::harness::{READY_TIMEOUT, Workspace, get_config, report_skipped_test};
 
 const PAYER_UID: u32 = 65534;
 const NODE_UID: u32 = 65533;
 
 fn start_cluster_as_root() -> Option<(Workspace, Devnet)> {
     if !rustix::process::geteuid().is_root() {
-        eprintln!("skipped: the test does not run as root");
+        report_skipped_test("the test does not run as root");
         return None;
     }
     let workspace = Workspace::new();
