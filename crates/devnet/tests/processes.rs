@@ -233,14 +233,16 @@ fn failed_start_reports_its_cause() {
 }
 
 fn disk_error_stops_the_node_with_its_cause() {
-    let (directory, devnet) = create_devnet();
+    let (_directory, devnet) = create_devnet();
     let node = devnet.get_node(3);
     node.update_config(|config| config.storage.checkpoint_interval_bytes = 4096).unwrap();
     start_nodes(&devnet);
     devnet.wait_until_ready(TIMEOUT).unwrap();
-    // The next checkpoint cannot create its files.
-    fs::rename(node.get_data_directory(), directory.path().join("moved")).unwrap();
     let deadline = Instant::now() + TIMEOUT;
+    // A directory keeps the next checkpoint from creating its temporary file. A running checkpoint holds the name.
+    while let Err(error) = fs::create_dir(node.get_data_directory().join("temporary")) {
+        assert!(Instant::now() < deadline, "{error}");
+    }
     for index in (0..).take_while(|_| node.is_running()) {
         assert!(Instant::now() < deadline, "the node still runs");
         submit_batch(&devnet, &format!("batch-{index}"));
