@@ -31,9 +31,20 @@ the snapshot of one stale node, opened a gap over their own entries, filled it f
 **Fix.** `sync/continuity.rs` makes that comparison for pages and snapshots, and an unproven response is ignored. A page must also hold a new entry or reach its certified size, and is logged only
 after it has executed. The peer protocol changes.
 
+**A regression of that fix.** A model tester restored a backup that ended inside every voter's gap. No peer could prove the prefix or send a page, so the node
+never voted, which it had in 0.4.0. No proof exists there, because the hashes between the two sizes are lost.
+
+| Option | Result |
+|---|---|
+| Accept an unproven snapshot if the node has a data loss mark | A stale node can cause that mark on intact nodes, and could then withhold the proof. |
+| Accept it once f + 1 voters say that they have a gap | Their word says nothing about the history of the one snapshot that is adopted. |
+| f + 1 voters prove the same root at a later size, the *anchor* (chosen) | One of them is correct. It costs f + 1 snapshots, in this case only. |
+
+The node then opens a gap after its own entries, which stay. The first range that fills a gap is now compared with them, so a foreign backup stops its node and is never joined to the real history.
+
 **Limits.** A node with an empty disk follows whichever history it gets first. A stale node's timeouts still carry no root, and can mark intact nodes as having lost data.
 
-**Tests.** `other_histories.rs` in the simulator's scenarios. With the checks removed, each of its five tests failed.
+**Tests.** `other_histories.rs` in the simulator's scenarios. With the checks removed, each of its first five tests failed.
 
 ## A follower did not notice that its index was deleted
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use meridel_replica::{
     Cut, Interceptor, LaneData, LaneRange, Message, Now, Progress, Proposal, PullRequest, Relayed, Routed,
-    SizeClass, StagedProposal, StagingMessage, Status, SyncResponse, Work,
+    SizeClass, SnapshotRequest, StagedProposal, StagingMessage, Status, SyncResponse, Work,
 };
 use meridel_types::{
     AggregateSignature, Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate,
@@ -196,7 +196,7 @@ impl ExtremeValues {
                 progress,
                 held_blocks: Vec::new(),
                 awaited_markers: Vec::new(),
-                first_link_epoch: Some(epoch),
+                snapshot: Some(SnapshotRequest { first_link_epoch: epoch, anchor_size: Some(epoch) }),
             }),
             3 => Message::PullRequest(Box::new(PullRequest {
                 height: progress.highest_rank.height,
@@ -329,7 +329,10 @@ impl ExtremeValues {
             }
             Message::SyncRequest(request) => {
                 self.mutate_progress(&mut request.progress);
-                request.first_link_epoch.iter_mut().for_each(|epoch| self.mutate_fields(&mut [epoch]));
+                request
+                    .snapshot
+                    .iter_mut()
+                    .for_each(|snapshot| self.mutate_fields(&mut [&mut snapshot.first_link_epoch]));
             }
             Message::EntryRequest(request) => {
                 self.mutate_fields(&mut [&mut request.start, &mut request.end, &mut request.size])

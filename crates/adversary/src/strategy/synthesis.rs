@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridel_replica::{
     Acknowledgments, EntryRequest, Fragment, LaneRange, Message, Now, Proposal, PullRequest, Relay, Relayed,
-    Status, SyncRequest, Timeout, Work,
+    SnapshotRequest, Status, SyncRequest, Timeout, Work,
 };
 use meridel_types::{
     Accusation, Batch, Hash, Header, Item, MAX_AMOUNT, MAX_TRANSFER_COUNT, Nonce, Payload, SecretKey,
@@ -168,7 +168,7 @@ impl Synthesizer {
                 progress: observer.build_claim(claim),
                 held_blocks: Vec::new(),
                 awaited_markers: Vec::new(),
-                first_link_epoch: accepts_snapshot.then_some(0),
+                snapshot: accepts_snapshot.then(SnapshotRequest::default),
             }),
             Template::EntryRequest { entry_count } => {
                 let size = progress.ledger_size;

@@ -184,8 +184,16 @@ pub struct SyncRequest {
     pub held_blocks: Vec<Hash>,
     /// Markers of reads that wait at the requester.
     pub awaited_markers: Vec<Hash>,
-    /// Set if the requester accepts a snapshot: the first epoch whose link it lacks.
-    pub first_link_epoch: Option<u64>,
+    /// Set if the requester accepts a snapshot.
+    pub snapshot: Option<SnapshotRequest>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotRequest {
+    /// The first epoch whose link the requester lacks.
+    pub first_link_epoch: u64,
+    /// The size of the snapshot's prefix, if the receiver cannot prove the one at the requester's ledger size.
+    pub anchor_size: Option<u64>,
 }
 
 /// Asks for the entries of `start..end`, proven against the history of `size` entries.
@@ -221,7 +229,7 @@ pub struct HistoryPrefix {
 pub struct CertifiedSnapshot {
     pub certificate: Arc<Certificate>,
     pub ledger: LedgerSnapshot,
-    /// The history at the ledger size that the request has stated.
+    /// The history at the request's ledger size or, if the sender lacks that part, at its `anchor_size`.
     pub prefix: HistoryPrefix,
     /// The last entry before the window, if there is one, and the first in it.
     pub window_start: EntryRange,

@@ -5,7 +5,7 @@ use meridel_ledger::ExecutedBlock;
 use meridel_types::{BankId, Certificate, Entry, HistoryPage, StatementKind, Verified};
 
 use crate::{
-    Fallible, Message, Replica, Store, SyncRequest, SyncResponse,
+    Fallible, Message, Replica, SnapshotRequest, Store, SyncRequest, SyncResponse,
     execution::execute_certified_entries,
     ordering::chain::compute_block_key,
     persistence::log::Record,
@@ -160,15 +160,13 @@ impl<S: Store> Replica<S> {
         peer.sync_backoff.extend(now_us, MIN_BACKOFF_US, MAX_BACKOFF_US);
         let held_blocks = self.chain.get_blocks().map(|block| block.reference.get_hash()).collect();
         let awaited_markers = self.reads.collect_awaited_markers();
+        let snapshot = first_link_epoch.map(|first_link_epoch| SnapshotRequest {
+            first_link_epoch,
+            anchor_size: self.select_anchor_size(),
+        });
         self.send_to(
             bank,
-            Message::SyncRequest(SyncRequest {
-                id,
-                progress: own,
-                held_blocks,
-                awaited_markers,
-                first_link_epoch,
-            }),
+            Message::SyncRequest(SyncRequest { id, progress: own, held_blocks, awaited_markers, snapshot }),
         );
         self.count_event("sync_requests");
     }

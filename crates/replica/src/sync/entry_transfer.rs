@@ -10,7 +10,10 @@ use crate::{
     EncodedEntries, EntryRange, EntryRequest, Fallible, Message, Replica, Store,
     persistence::{log::Record, store::ignore_missing_data},
     queries::requests::PAGE_BYTES,
-    sync::fetcher::{MAX_REQUEST_COUNT, Standing, Target},
+    sync::{
+        continuity::check_gap_start,
+        fetcher::{MAX_REQUEST_COUNT, Standing, Target},
+    },
 };
 
 /// A gap is filled on the thread that votes, so it gets few requests and a limited rate.
@@ -150,6 +153,14 @@ impl<S: Store> Replica<S> {
         }
         let (start, count, now_us) = (range.frontier.get_size(), range.entries.len(), self.now.monotonic_us);
         let (byte_count, end) = (range.entries.get_byte_count(), start + count as u64);
+        if let Some(gap) = self.store.get_history_gap().filter(|gap| (start..end).contains(&gap.start)) {
+            let Some(own) = ignore_missing_data(self.store.build_frontier(gap.start).map_err(Into::into))?
+            else {
+                self.fetcher.record_failure(sender);
+                return Ok(());
+            };
+            check_gap_start(&own, sender, range)?;
+        }
         // A peer that sends other or fewer entries than it could is treated like one that stalls.
         if start == requested.start && (end >= requested.end || byte_count >= PAGE_BYTES) {
             self.fetcher.record_success(sender, byte_count / count, now_us, self.compute_base_timeout_us());

@@ -73,7 +73,7 @@ impl Interceptor for Attacker {
                 progress: Progress::default(),
                 held_blocks,
                 awaited_markers,
-                first_link_epoch: None,
+                snapshot: None,
             };
             for peer in peers.iter().filter(|peer| peer.is_voter) {
                 let messages = [

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use meridel_replica::{HistoryPrefix, Message, SyncResponse};
-use meridel_sim::{Cluster, Envelope, NodeIndex, RuleAction, RuleId, SECOND_US, Violation};
-use meridel_types::merkle::Frontier;
+use meridel_sim::{
+    Cluster, ClusterConfig, DiskFault, Envelope, NodeIndex, RuleAction, RuleId, SECOND_US, Violation,
+};
+use meridel_types::{DAY_MS, api::NodePhase, merkle::Frontier};
 
 use crate::support::{Script, TestResult, build_config};
 
@@ -23,7 +25,22 @@ fn commit_batches(cluster: &mut Cluster, prefix: &str, count: usize) -> TestResu
 
 /// Returns a cluster whose nodes have `count` entries. Equal arguments give equal histories.
 fn found_ledger(prefix: &str, count: usize) -> Result<Cluster, Violation> {
-    let mut config = build_config(4, 1);
+    found_configured_ledger(build_config(4, 1), prefix, count)
+}
+
+/// A checkpoint covers its 3 entries. So a backup holds all, and the checker does not compare them at a start.
+fn found_checkpointed_ledger(prefix: &str) -> Result<Cluster, Violation> {
+    let config = ClusterConfig { checkpoint_record_count: 1, ..build_config(4, 1) };
+    let mut cluster = found_configured_ledger(config, prefix, 3)?;
+    cluster.run_for(SECOND_US)?;
+    Ok(cluster)
+}
+
+fn found_configured_ledger(
+    mut config: ClusterConfig,
+    prefix: &str,
+    count: usize,
+) -> Result<Cluster, Violation> {
     // Each page has one entry.
     (config.settings.snapshot_distance, config.settings.target_block_bytes) = (5, 1);
     let mut cluster = Cluster::new(config, 1);
@@ -153,5 +170,71 @@ fn a_page_that_executes_differently_is_not_logged() -> TestResult {
     }
     let message = deliver_foreign_responses(own, foreign, ResponseKind::Pages, |_| {})?.unwrap_err();
     assert!(message.contains("execute differently"), "{message}");
+    Ok(())
+}
+
+/// Returns a cluster whose `nodes` lack the first 9 entries, the rule that keeps those from them, and
+/// backups of `NODE` with 3 entries and with all.
+fn create_gaps(nodes: &[NodeIndex]) -> Result<(Cluster, RuleId, [DiskFault; 2]), Violation> {
+    let mut cluster = found_checkpointed_ledger("current")?;
+    let short_backup = DiskFault::Old(cluster.copy_disk(NODE));
+    commit_batches(&mut cluster, "old", 7)?;
+    cluster.skip_time(8 * DAY_MS);
+    commit_batches(&mut cluster, "recent", 2)?;
+    cluster.settle()?;
+    let full_backup = DiskFault::Old(cluster.copy_disk(NODE));
+    let rule = cluster.add_rule(
+        RuleAction::Drop,
+        |envelope| matches!(&envelope.message, Message::EntryRequest(request) if request.size < 10),
+    );
+    for &node in nodes {
+        cluster.break_disk(node, DiskFault::Empty);
+        cluster.start_node(node)?;
+        wait_for_vote(&mut cluster, node)?;
+        assert_eq!(cluster.get_status(node).missing_entry_count, 9);
+    }
+    Ok((cluster, rule, [short_backup, full_backup]))
+}
+
+fn wait_for_vote(cluster: &mut Cluster, node: NodeIndex) -> TestResult {
+    cluster.wait_until("the node votes", |cluster| {
+        let status = cluster.get_status(node);
+        status.phase == NodePhase::Voting && status.data_loss_id.is_none()
+    })
+}
+
+#[test]
+fn a_backup_that_ends_in_every_voters_gap_keeps_its_entries_and_needs_f_plus_1_voters() -> TestResult {
+    let (mut cluster, rule, [short_backup, full_backup]) = create_gaps(&[1, 2, 3])?;
+    let silence = cluster.add_rule(RuleAction::Drop, |envelope| {
+        envelope.sender != 1 && matches!(envelope.message, Message::SyncResponse(_))
+    });
+    cluster.break_disk(NODE, short_backup);
+    cluster.start_node(NODE)?;
+    cluster.run_for(5 * SECOND_US)?;
+    assert_eq!(cluster.get_status(NODE).ledger_size, 3);
+    cluster.remove_rule(silence);
+    wait_for_vote(&mut cluster, NODE)?;
+    assert_eq!(cluster.get_status(NODE).missing_entry_count, 9 - 3);
+    cluster.remove_rule(rule);
+    cluster.break_disk(NODE, full_backup);
+    cluster.start_node(NODE)?;
+    cluster.settle()
+}
+
+#[test]
+fn a_foreign_backup_that_ends_in_a_gap_is_never_joined_to_the_history() -> TestResult {
+    let (mut cluster, rule, _) = create_gaps(&[2, 3])?;
+    cluster.add_rule(RuleAction::Drop, |envelope| {
+        envelope.sender == 1 && matches!(envelope.message, Message::SyncResponse(_))
+    });
+    cluster.declare_faulty(NODE);
+    cluster.break_disk(NODE, DiskFault::Old(found_checkpointed_ledger("earlier")?.copy_disk(NODE)));
+    cluster.start_node(NODE)?;
+    wait_for_vote(&mut cluster, NODE)?;
+    assert_eq!(cluster.get_status(NODE).missing_entry_count, 9 - 3);
+    cluster.remove_rule(rule);
+    let violation = cluster.run_for(5 * SECOND_US).unwrap_err();
+    assert!(violation.message.contains(FORK_MESSAGE), "{violation}");
     Ok(())
 }

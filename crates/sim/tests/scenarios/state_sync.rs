@@ -1,6 +1,6 @@
 //! A node with an empty disk adopts a snapshot, votes, and fills in older history.
 
-use meridel_replica::{CertifiedSnapshot, Message, Progress, SyncRequest};
+use meridel_replica::{CertifiedSnapshot, Message, Progress, SnapshotRequest, SyncRequest};
 use meridel_sim::{
     Cluster, DiskFault, Envelope, MessageGroup, Retry, RuleAction, RuleId, SECOND_US, Violation, get_bank,
 };
@@ -111,7 +111,7 @@ fn a_node_with_a_gap_serves_a_snapshot_only_if_it_can_prove_the_requesters_histo
             progress: Progress { ledger_size, ..Progress::default() },
             held_blocks: Vec::new(),
             awaited_markers: Vec::new(),
-            first_link_epoch: Some(0),
+            snapshot: Some(SnapshotRequest::default()),
         };
         cluster.inject_copies(1, &[NODE], &Message::SyncRequest(request));
         cluster.run_for(SECOND_US)?;

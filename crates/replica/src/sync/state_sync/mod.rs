@@ -17,11 +17,12 @@ use meridel_types::{
 use self::table_restore::{TableRestore, WindowDownload};
 use crate::{
     CertifiedSnapshot, EncodedEntries, EntryRequest, Fallible, FatalError, HistoryPrefix, Progress, Replica,
-    Store, SyncRequest, SyncResponse,
+    SnapshotRequest, Store, SyncRequest, SyncResponse,
+    data_path::timing::select_reached_value,
     ordering::chain::{Chain, compute_block_key},
-    persistence::log::Record,
+    persistence::{log::Record, store::ignore_missing_data},
     state::{EpochState, ViewState},
-    sync::continuity::is_own_prefix,
+    sync::continuity::{Anchor, is_own_prefix},
 };
 
 /// What an epoch adds to the distance of a peer. It costs about as much to replay as this many batches.
@@ -38,6 +39,7 @@ pub(crate) struct StateSync {
     chain: Option<EpochChain>,
     /// The links of the snapshot that the log holds next, by epoch.
     logged_links: BTreeMap<u64, EpochLink>,
+    anchor: Anchor,
     table_restore: TableRestore,
     window_download: WindowDownload,
 }
@@ -65,7 +67,9 @@ impl<S: Store> Replica<S> {
     /// Adds links and a snapshot to `response` if the requester is far behind, and returns true then.
     pub(crate) fn add_snapshot(&self, request: &SyncRequest, response: &mut SyncResponse) -> Fallible<bool> {
         let (own, requester) = (response.progress, request.progress);
-        let (Some(first_epoch), Some(certificate)) = (request.first_link_epoch, &self.chain.commit) else {
+        let (Some(SnapshotRequest { first_link_epoch: first_epoch, anchor_size }), Some(certificate)) =
+            (request.snapshot, &self.chain.commit)
+        else {
             return Ok(false);
         };
         let entry_count = own.ledger_size.saturating_sub(requester.ledger_size);
@@ -75,8 +79,9 @@ impl<S: Store> Replica<S> {
         }
         let links = self.read_epoch_links(first_epoch, self.get_response_limit())?;
         if first_epoch.saturating_add(links.len() as u64) >= own.epoch {
-            // This fails as missing data if the gap, damage or a slow archive hides the end of the requester's history.
-            let prefix = HistoryPrefix::from_source(&self.store, requester.ledger_size, own.ledger_size)?;
+            let Some(prefix) = self.build_prefix(requester.ledger_size, anchor_size)? else {
+                return Ok(false);
+            };
             let ledger = self.chain.ledger.to_snapshot();
             if !borsh::object_length(&ledger).is_ok_and(|byte_count| byte_count <= MAX_SNAPSHOT_BYTES) {
                 return Ok(false);
@@ -97,6 +102,34 @@ impl<S: Store> Replica<S> {
         }
         response.links = links;
         Ok(true)
+    }
+
+    /// The gap, damage or a hung archive can hide the end of the requester's history.
+    fn build_prefix(&self, requester_size: u64, anchor_size: Option<u64>) -> Fallible<Option<HistoryPrefix>> {
+        let own_size = self.log.stored_size;
+        for size in [requester_size].into_iter().chain(anchor_size.filter(|size| *size <= own_size)) {
+            let prefix = HistoryPrefix::from_source(&self.store, size, own_size);
+            if let Some(prefix) = ignore_missing_data(prefix.map_err(Into::into))? {
+                return Ok(Some(prefix));
+            }
+        }
+        Ok(None)
+    }
+
+    fn get_verified_fault_bound(&self) -> usize {
+        let verified = self.state_sync.chain.as_ref().map_or(0, |chain| chain.get_newest().get_fault_bound());
+        verified.max(self.epoch.membership.get_fault_bound()).into()
+    }
+
+    pub(crate) fn select_anchor_size(&mut self) -> Option<u64> {
+        let voters = self
+            .peers
+            .by_bank
+            .iter()
+            .filter(|(bank, peer)| peer.is_connected && self.is_verified_voter(**bank));
+        let sizes = voters.map(|(_, peer)| peer.progress.ledger_size);
+        let claimed_size = select_reached_value(sizes, self.get_verified_fault_bound() + 1);
+        self.state_sync.anchor.select_size(claimed_size, self.now.monotonic_us)
     }
 
     /// Returns the first epoch whose link is not verified, if a snapshot would be accepted. Only a
@@ -182,7 +215,15 @@ impl<S: Store> Replica<S> {
         if self.chain.find_block(compute_block_key(&certificate.header)).is_some() {
             return self.commit_block(certificate);
         }
-        if !is_own_prefix(self.chain.ledger.get_frontier(), sender, &snapshot.prefix)? {
+        let gap_end = &snapshot.window_start.frontier;
+        let has_gap = gap_end.get_size() > self.log.stored_size && self.store.can_skip_history();
+        // Behind a gap the own entries stay as they are, and `check_gap_start` compares them once a peer can.
+        let is_accepted = is_own_prefix(self.chain.ledger.get_frontier(), sender, &snapshot.prefix)?
+            || (has_gap
+                && self.is_verified_voter(sender)
+                && self.state_sync.anchor.record_prefix(sender, &snapshot.prefix)
+                    > self.get_verified_fault_bound());
+        if !is_accepted {
             return Ok(());
         }
         let (own_epoch, epoch) = (self.epoch.membership.get_epoch(), certificate.header.epoch);
@@ -193,8 +234,6 @@ impl<S: Store> Replica<S> {
             .cloned()
             .collect();
         self.detect_data_loss_in_snapshot(&links, &certificate)?;
-        let gap_end = &snapshot.window_start.frontier;
-        let has_gap = gap_end.get_size() > self.log.stored_size && self.store.can_skip_history();
         let (size, first_position) =
             (certificate.header.ledger.size, if has_gap { gap_end.get_size() } else { self.log.stored_size });
         tracing::info!(
