@@ -50,6 +50,17 @@ tests:
               summary: "The gateway pays nothing, because ledger time is ahead of its clock. Run `meridel doctor` on its host."
   - interval: 1m
     input_series:
+      - { series: 'meridel_gateway_foreign_debits_total', values: 3x9 4x9 }
+    alert_rule_test:
+      - { alertname: MeridelGatewayForeignDebit, eval_time: 9m }
+      - alertname: MeridelGatewayForeignDebit
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "A batch that the journal lacks has debited the bank. Its log names the position. Check that the payment key has not leaked."
+  - interval: 1m
+    input_series:
       - { series: 'meridel_gateway_longest_wait_seconds', values: 2x9 90x9 }
     alert_rule_test:
       - { alertname: MeridelGatewayPaymentDelayed, eval_time: 9m }

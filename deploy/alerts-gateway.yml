@@ -52,6 +52,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Over 100 transfers were rejected in 10 minutes."
+      - alert: MeridelGatewayForeignDebit
+        expr: increase(meridel_gateway_foreign_debits_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A batch that the journal lacks has debited the bank. Its log names the position. Check that the payment key has not leaked."
       - alert: MeridelGatewayTokenLimitExceeded
         expr: >-
           meridel_gateway_messages_total{outcome="limit_exceeded"}

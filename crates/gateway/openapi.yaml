@@ -85,6 +85,18 @@ paths:
           content:
             application/json: { schema: { type: object, required: [receipt] } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/receipts/{position}:
+    get:
+      operationId: getReceiptByPosition
+      summary: Returns the receipt file of any entry, such as a credit in the feed.
+      parameters:
+        - { name: position, in: path, required: true, schema: { type: integer, minimum: 0 } }
+      responses:
+        "200":
+          description: See docs/formats.md
+          content:
+            application/json: { schema: { type: object, required: [receipt] } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/held:
     get:
       operationId: listHeldPayments
@@ -282,7 +294,12 @@ components:
       description: The state
       content:
         application/json:
-          schema: { type: object, required: [status], properties: { status: { enum: [ok, failing] } } }
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: { enum: [ok, failing] }
+              cause: { type: string, description: Why it is failing. See docs/gateway.md. }
     NoMovements:
       description: A page without movements, which camt.054 cannot express
       headers: &feed_headers

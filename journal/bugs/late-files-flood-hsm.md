@@ -14,3 +14,7 @@
 
 The same tester then saw a withdrawal stay unconfirmed for 45 s behind 1,000 late files. The previous withdrawal had made every queued record stale, and a withdrawal waits until
 each stale batch is signed again. Only payments count now. `withdrawals_wait_for_a_stale_payment_but_not_for_a_stale_refusal` fails without that.
+
+## The queue is gone
+
+A refusal's record is now signed with the withdrawal key, like a withdrawal's, and has no history check. So it neither uses the HSM nor becomes stale, and late files are refused while the HSM is unavailable.

@@ -31,3 +31,6 @@ One that 0.1.0 has misread and signed stops them until that signature expires, a
 `suspended_payments_that_another_client_pays_release_later_ones` fails without that.
 
 **Tests.** `new_payment_waits_for_a_suspended_one` and `submit_passes_no_suspended_payment` fail without the fix. Six tests of conversions and of a failover had required a payment to pass a suspended one. They now expect it to wait, or resolve the suspended one first.
+
+**A consequence.** Payments behind a barrier count as due, so they could fill `max_pending_payments`, and urgent ones got 429. They now count only against their own priority, which at most doubles the bound.
+Separate limits for each priority would have doubled it in every overload. Test: `payments_behind_a_suspended_one_leave_room_for_urgent_ones`.

@@ -23,7 +23,7 @@ a file that other options refuse, and a refusal that is stored in the backup. A 
 |---|---|
 | Revoke at each start | A `meridel submit` without a state directory would make the gateway's batches stale on every run. |
 | Exempt a bank's first journal, as before | The history cannot show a first payment that the nodes only hold, so that payment could still be refused and settle. Removed. |
-| Exempt a message of which no lost copy can settle | Chosen: an entry has its id or a UETR, it is withdrawn, or its value date is today in no zone. The usual retries and duplicates then need no entry, also in a halt. |
+| Exempt a message of which no lost copy can settle | Chosen: an entry has its id or a UETR, it is withdrawn, its date or deadline has passed, or its value date is today in no zone. Counting a deadline in every zone too left each late message of a new journal pending in a halt, so that assumes an unchanged zone. The usual retries and duplicates then need no entry, also in a halt. |
 
 The revocation names the ledger of the process's first read, not the current one, so it leaves most of the gateway's own batches in flight valid.
 

@@ -11,4 +11,4 @@ In the tester's run the backlog then stayed under 10 payments, against 1,760 to 
 **Cost.** A successor whose check was still valid is signed once more.
 
 **Test.** `revoked_chain_is_signed_again_as_a_whole_beside_a_cut_off_node` fails without the fix, unless the machine is so slow that the chain is ordered before the withdrawal.
-`stale_check_cancels_only_the_attempts_of_successors` has no timing, and fails without it.
+`stale_check_aborts_only_the_attempts_of_successors` has no timing, and fails without it.

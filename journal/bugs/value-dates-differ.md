@@ -17,6 +17,10 @@ Old entries have no offset, so every closed statement keeps its bytes and its id
 **Knowing the rules.** Earlier rules never order a batch with an offset, and no read proves their version. The client takes the word of its own node, or else of f + 1 voters, once for each epoch
 until it has seen the newest version. Without an answer it omits the offset, so a payment never waits for it longer than 2.5 s.
 
+**A changed zone.** A second tester held a payment, and then set `business_time_zone`. It settled in its stored window with the new zone's offset, and so got the day before.
+The gateway now moves the offset just far enough that the stated value date holds from the signature to the expiry. Storing the zone would not have covered payments that are already pending.
+Test: `change_of_the_time_zone_moves_no_value_date`.
+
 **Limits.** The offset is that of the signature. A transfer that waits from before the autumn clock change until the last hour of that day gets the next date, at both banks.
 A library signs without the network, so on an upgraded ledger its program must ask for the rules once.
 

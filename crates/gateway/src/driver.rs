@@ -141,7 +141,10 @@ impl Driver {
         let (Attempt { payment, sequence, ledger, .. }, mut signed) = (attempt, None);
         if let Verdict::Sign { expires_at_ms } | Verdict::Wait(Delay::NoKey { expires_at_ms }) = verdict {
             self.client.refresh_rule_set().await;
-            let utc_offset_minutes = self.client.find_utc_offset_minutes(ledger.time_ms);
+            let utc_offset_minutes = self
+                .client
+                .find_utc_offset_minutes(ledger.time_ms)
+                .map(|minutes| payment.limit_utc_offset(minutes, ledger.time_ms..=expires_at_ms));
             let batch = Batch { utc_offset_minutes, ..payment.build_checked_batch(ledger, expires_at_ms) };
             signed = Some(sign_batch(batch).await?);
             // The journal records a signature only once there is one, so a failed HSM blocks no withdrawal.
@@ -169,10 +172,19 @@ impl Driver {
                 if is_foreign || receipt.entry.count_settled_transfers() < batch.transfers.len() {
                     self.journal.index_history(receipt.certificate.header.ledger).await?;
                 }
-                if is_foreign {
-                    return Ok(None);
+                match is_foreign {
+                    false => PaymentResult::Ordered(receipt),
+                    // The check has seen this conflict, and the index has no entry with the id. Each conflict
+                    // keeps an id reserved, so the ledger can remember one for longer than the index.
+                    true if is_conflict(&receipt.entry) && receipt.position < ledger.size => {
+                        PaymentResult::Refused(Refusal::from_rejection(Reason::DuplicateMessage.with(format!(
+                            "batch id {:?} was already used for other content, and the ledger has recorded this \
+                             message as a conflict at position {}",
+                            batch.batch_id, receipt.position
+                        ))))
+                    }
+                    true => return Ok(None),
                 }
-                PaymentResult::Ordered(receipt)
             }
             Verdict::Retry { position } => {
                 PaymentResult::Ordered(self.client.get_committed_receipt(position).await?)

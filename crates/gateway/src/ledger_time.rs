@@ -93,6 +93,10 @@ impl LedgerTime {
         self.0.borrow().map(|last| last.arrival.elapsed())
     }
 
+    pub fn is_ahead(&self) -> bool {
+        self.get_lead_ms() > Some(MAX_LEAD_MS)
+    }
+
     /// Returns the time of the last read minus the local time at its arrival.
     pub fn get_lead_ms(&self) -> Option<i64> {
         self.0.borrow().map(|last| last.lead_ms)
@@ -119,7 +123,7 @@ mod tests {
             assert_eq!(ledger_time.record_read(time_ms, Instant::now()).is_ok(), is_accepted, "{time_ms}");
             expected_ms = is_accepted.then_some(time_ms).or(expected_ms);
             assert_eq!(ledger_time.get_last_time_ms(), expected_ms);
-            assert_eq!(ledger_time.get_lead_ms() > Some(MAX_LEAD_MS), !is_accepted);
+            assert_eq!(ledger_time.is_ahead(), !is_accepted);
         }
     }
 }

@@ -4,6 +4,7 @@
 //! A payment is in the journal before it is signed, and is submitted until it has a result. The
 //! ledger settles equal content at most once, so a crash at any point neither loses nor repeats it.
 
+mod balances;
 mod blocking_pool;
 pub mod cancellation;
 mod classification;
@@ -47,6 +48,7 @@ use tokio::{
 };
 
 use crate::{
+    balances::BalanceGauges,
     blocking_pool::BlockingPool,
     config::GatewayConfig,
     credentials::{Credentials, serve_reloads},
@@ -73,6 +75,7 @@ struct Gateway {
     config: GatewayConfig,
     credentials: watch::Sender<Credentials>,
     monitor: Arc<Monitor>,
+    balances: Arc<BalanceGauges>,
     journal_path: PathBuf,
     client: Client,
     driver: Driver,
@@ -175,6 +178,7 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
         config,
         credentials,
         monitor,
+        balances: BalanceGauges::start(client.clone()),
         journal_path,
         driver: Driver::new(client.clone(), journal),
         client,
@@ -207,7 +211,7 @@ fn bind_server(config: &GatewayConfig, tls: Option<ServerConfig>, member_count: 
 async fn prune_periodically(journal: Journal, submitter: Arc<Submitter>, retention_days: u32) {
     journal.wait_for_first_scan().await;
     loop {
-        let time_ms = submitter.ledger_time.wait_for_time_ms().await;
+        let time_ms = submitter.reader.get_time().wait_for_time_ms().await;
         let cutoff_ms = time_ms.saturating_sub(u64::from(retention_days) * DAY_MS);
         if let Err(error) = journal.prune_history(time_ms).await.and(journal.prune_payments(cutoff_ms).await)
         {

@@ -2,7 +2,10 @@
 
 mod json_identifiers;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    ops::RangeInclusive,
+};
 
 use meridel_api::web::parse_json;
 use meridel_client::Client;
@@ -12,7 +15,8 @@ use meridel_iso20022::{
 };
 use meridel_types::{
     BankId, Batch, Currency, Date, EntryBody, ErrorCode, Hash, HistoryCheck, LedgerCommitment, Member,
-    MemberRecord, MemberStatus, Receipt, TransactionDigest, TransactionIds, Transfer, Uetr,
+    MemberRecord, MemberStatus, Receipt, TransactionDigest, TransactionIds, Transfer,
+    UTC_OFFSET_RANGE_MINUTES, Uetr,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -187,6 +191,18 @@ impl Payment {
         let transaction_ids = (stated_times.is_some() || digests.iter().any(Option::is_some))
             .then_some(TransactionIds { value_date, digests, stated_times });
         Batch { expires_at_ms, history_check: Some(check), transaction_ids, ..self.batch.clone() }
+    }
+
+    /// Returns the offset nearest to `minutes` in which the times `period_ms` have the stated value date. The window
+    /// may be from another `business_time_zone` than `minutes`. On a day of 25 hours, the period's start decides.
+    pub(crate) fn limit_utc_offset(&self, minutes: i16, period_ms: RangeInclusive<u64>) -> i16 {
+        let Some(date) = self.window.value_date else { return minutes };
+        let compute_minutes =
+            |time_ms: u64| (i128::from(time_ms) - i128::from(date.get_start_ms())).div_euclid(60_000);
+        let (min_minutes, max_minutes) =
+            (-compute_minutes(*period_ms.start()), 24 * 60 - 1 - compute_minutes(*period_ms.end()));
+        let limited = i16::try_from(i128::from(minutes).min(max_minutes).max(min_minutes));
+        limited.ok().filter(|limited| UTC_OFFSET_RANGE_MINUTES.contains(limited)).unwrap_or(minutes)
     }
 
     /// Returns the last ledger time at which its stated times and its date allow the payment to settle.

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use meridel_types::{ChainLink, Nonce};
+use meridel_types::{ChainLink, ErrorCode, Nonce};
 use tokio::{
     sync::{oneshot, watch},
     time::Instant,
@@ -131,15 +131,17 @@ struct Slot {
     progress: watch::Sender<Progress>,
     /// Whether the journal has its refusal. It never joins a chain again, so it delays no other payment.
     is_refused: bool,
+    /// From its last failure.
+    failure_code: Option<ErrorCode>,
     /// Is set when it joins its chain.
     link_number: u64,
     /// Ends the wait for the receipt of its last signature, or its backoff.
-    cancellation: Option<oneshot::Sender<()>>,
+    abort_signal: Option<oneshot::Sender<()>>,
 }
 
 impl Slot {
-    fn cancel_attempt(&mut self) {
-        if let Some(sender) = self.cancellation.take() {
+    fn abort_attempt(&mut self) {
+        if let Some(sender) = self.abort_signal.take() {
             let _ = sender.send(());
         }
     }
@@ -151,6 +153,8 @@ pub(crate) enum Failure {
     StaleCheck,
     Other {
         reason: String,
+        /// The refusal of the nodes, else `Unavailable`.
+        code: ErrorCode,
     },
 }
 
@@ -161,7 +165,7 @@ pub(crate) struct ChainConditions {
     pub predecessor: Option<(String, watch::Receiver<Progress>)>,
     pub link: Option<ChainLink>,
     /// Gets a value once the batch must be signed again.
-    pub cancellation: Option<oneshot::Receiver<()>>,
+    pub abort_signal: Option<oneshot::Receiver<()>>,
 }
 
 /// The last link number. It starts at random, so that no link of an earlier process satisfies one of this.
@@ -190,6 +194,7 @@ struct Lane {
     barrier: Option<u64>,
     /// Those whose hold has `is_behind_barrier`.
     behind_barrier: BTreeSet<u64>,
+    behind_barrier_load: Load,
 }
 
 impl Lane {
@@ -234,10 +239,28 @@ impl Queue {
         self.backlog
     }
 
-    pub fn is_failing(&self) -> bool {
-        let has_failed = |sequence| self.slots[sequence].candidate.failure_count > 0;
+    /// Returns the due payments that count against a new one of `priority`. Those behind a barrier of the other
+    /// priority do not, since they can wait for an operator for days.
+    pub fn compute_due_load(&self, priority: Priority) -> Load {
+        let (due, excluded) = (self.backlog.due, self.lanes[1 - priority as usize].behind_barrier_load);
+        Load {
+            payment_count: due.payment_count - excluded.payment_count,
+            transfer_count: due.transfer_count - excluded.transfer_count,
+        }
+    }
+
+    pub fn has_round_failure(&self) -> bool {
         self.round_failure.is_some()
-            || self.lanes.iter().filter_map(|lane| lane.chain.first()).any(has_failed)
+    }
+
+    fn is_failing(&self) -> bool {
+        self.has_round_failure() || self.find_failure_code().is_some()
+    }
+
+    /// Returns why the first signed payment of a priority has failed.
+    pub fn find_failure_code(&self) -> Option<ErrorCode> {
+        let mut first_slots = self.lanes.iter().filter_map(|lane| Some(&self.slots[lane.chain.first()?]));
+        first_slots.find_map(|slot| slot.failure_code)
     }
 
     /// Returns the longest time for which a payment has been due.
@@ -267,8 +290,11 @@ impl Queue {
         let PendingPayment { stored, is_suspended, has_withdrawal_request, may_be_signed, .. } = pending;
         let (sequence, payment, acceptance) = (stored.sequence, stored.payment, Instant::now());
         if !self.slots.contains_key(&sequence) {
-            let is_held = is_suspended || payment.window.get_earliest_ms() > ledger_time_ms;
-            let reason = self.round_failure.as_deref().unwrap_or("no receipt has arrived yet").into();
+            let is_early = payment.window.get_earliest_ms() > ledger_time_ms;
+            let reason = match payment.window.check_time(ledger_time_ms) {
+                Err(early) if is_early => format!("held, and not checked yet: {}", early.message),
+                _ => self.round_failure.as_deref().unwrap_or("no receipt has arrived yet").into(),
+            };
             let slot = Slot {
                 candidate: Candidate {
                     sequence,
@@ -279,11 +305,12 @@ impl Queue {
                     may_be_signed,
                 },
                 stage: Stage::Ready,
-                due_since: (!is_held).then_some(acceptance),
+                due_since: (!is_suspended && !is_early).then_some(acceptance),
                 progress: watch::Sender::new(Progress::Pending { reason, earliest_ms: 0 }),
                 is_refused: false,
+                failure_code: None,
                 link_number: 0,
-                cancellation: None,
+                abort_signal: None,
             };
             self.expiry_starts.extend(expiry_start.map(|start| (sequence, start)));
             self.withdrawal_requests.extend(has_withdrawal_request.then_some(sequence));
@@ -297,16 +324,16 @@ impl Queue {
     fn index_slot(&mut self, sequence: u64, is_added: bool) {
         let slot = &self.slots[&sequence];
         let (payment, load) = (&slot.candidate.payment, self.backlog.select_load(slot));
-        if is_added {
-            load.add_payment(payment)
-        } else {
-            load.remove_payment(payment)
-        }
+        let update_load = if is_added { Load::add_payment } else { Load::remove_payment };
+        update_load(load, payment);
         let lane = &mut self.lanes[payment.priority as usize];
         match slot.stage {
             Stage::Ready => _ = update_set(&mut lane.ready, sequence, is_added),
             Stage::Held(Hold { until_ms, blocker, is_behind_barrier, .. }) => {
-                update_set(&mut lane.behind_barrier, sequence, is_added && is_behind_barrier);
+                if is_behind_barrier {
+                    update_set(&mut lane.behind_barrier, sequence, is_added);
+                    update_load(&mut lane.behind_barrier_load, payment);
+                }
                 update_set(&mut self.hold_ends, (until_ms, sequence), is_added);
                 blocker.map(|blocker| update_set(&mut self.blockers, (blocker, sequence), is_added));
             }
@@ -490,14 +517,14 @@ impl Queue {
             .for_each(|sequence| self.restart_attempt(sequence));
     }
 
-    /// Takes the payment out of its chain, and cancels its running attempt.
+    /// Takes the payment out of its chain, and aborts its running attempt.
     fn restart_attempt(&mut self, sequence: u64) {
         self.set_signed(sequence, false);
         self.stale.remove(&sequence);
         if let Some(slot) =
             self.slots.get_mut(&sequence).filter(|slot| slot.stage == Stage::Running && !slot.is_refused)
         {
-            slot.cancel_attempt();
+            slot.abort_attempt();
             self.lanes[slot.candidate.payment.priority as usize].outdated.insert(sequence);
         }
     }
@@ -539,8 +566,8 @@ impl Queue {
             self.copy_reason(failed, sequence);
             return None;
         }
-        let (sender, cancellation) = oneshot::channel();
-        (slot.candidate.may_be_signed, slot.cancellation) = (true, Some(sender));
+        let (sender, abort_signal) = oneshot::channel();
+        (slot.candidate.may_be_signed, slot.abort_signal) = (true, Some(sender));
         self.start_resolution(sequence);
         self.set_signed(sequence, true);
         let chain = &self.lanes[priority as usize].chain;
@@ -553,7 +580,7 @@ impl Queue {
             predecessor: predecessor
                 .map(|slot| (slot.candidate.payment.batch.batch_id.clone(), slot.progress.subscribe())),
             link: (chain.len() > 1).then_some(ChainLink { is_urgent, number, min_previous }),
-            cancellation: Some(cancellation),
+            abort_signal: Some(abort_signal),
         })
     }
 
@@ -598,7 +625,7 @@ impl Queue {
     }
 
     /// Starts the wait after a failed attempt, and returns the receiver that ends it early. Returns `None` if the
-    /// payment waits for an earlier one instead. Its successors are cancelled, and are sent again with it: each
+    /// payment waits for an earlier one instead. Its successors are aborted, and are sent again with it: each
     /// on a timer of its own would fail for want of its predecessor, long after the first cause has ended.
     pub fn start_backoff(&mut self, sequence: u64, failure: &Failure) -> Option<oneshot::Receiver<()>> {
         let lane = &mut self.lanes[self.slots.get(&sequence)?.candidate.payment.priority as usize];
@@ -613,9 +640,10 @@ impl Queue {
                 self.stale.extend(successors.iter().chain([&sequence]));
             }
         }
-        let (slot, (sender, cancellation)) = (self.slots.get_mut(&sequence)?, oneshot::channel());
-        slot.cancellation = Some(sender);
-        if let Failure::Other { reason } = failure {
+        let (slot, (sender, abort_signal)) = (self.slots.get_mut(&sequence)?, oneshot::channel());
+        slot.abort_signal = Some(sender);
+        if let Failure::Other { reason, code } = failure {
+            slot.failure_code = Some(*code);
             slot.candidate.failure_count += 1;
             self.set_reason(sequence, reason.clone(), 0);
             self.stale.remove(&sequence);
@@ -625,9 +653,9 @@ impl Queue {
             }
         }
         for successor in successors {
-            self.slots.entry(successor).and_modify(Slot::cancel_attempt);
+            self.slots.entry(successor).and_modify(Slot::abort_attempt);
         }
-        Some(cancellation)
+        Some(abort_signal)
     }
 
     /// Whether a payment with a stale check is making its next attempt.
@@ -730,7 +758,7 @@ mod tests {
     }
 
     #[test]
-    fn stale_check_cancels_only_the_attempts_of_successors() {
+    fn stale_check_aborts_only_the_attempts_of_successors() {
         let mut queue = build_queue(&[
             Priority::Normal,
             Priority::Normal,
@@ -738,18 +766,21 @@ mod tests {
             Priority::Normal,
             Priority::Urgent,
         ]);
-        let cancellations =
-            [0, 1, 2, 3, 4].map(|sequence| queue.start_submission(sequence).unwrap().cancellation.unwrap());
+        let abort_signals =
+            [0, 1, 2, 3, 4].map(|sequence| queue.start_submission(sequence).unwrap().abort_signal.unwrap());
         queue.start_backoff(1, &Failure::StaleCheck);
         assert_eq!(
-            cancellations.map(|mut receiver| receiver.try_recv().is_ok()),
+            abort_signals.map(|mut receiver| receiver.try_recv().is_ok()),
             [false, false, true, true, false]
         );
     }
 
     #[test]
     fn chain_is_sent_again_as_a_whole_after_any_failure() {
-        for failure in [Failure::StaleCheck, Failure::Other { reason: "allowance".into() }] {
+        for failure in [
+            Failure::StaleCheck,
+            Failure::Other { reason: "allowance".into(), code: ErrorCode::AllowanceExceeded },
+        ] {
             let mut queue = build_queue(&[[Priority::Normal; 5].as_slice(), &[Priority::Urgent]].concat());
             let _conditions = [0, 1, 2, 3].map(|sequence| queue.start_submission(sequence));
             // The failures arrive in any order, and only the first payment among them keeps its timer.
@@ -771,7 +802,10 @@ mod tests {
     fn result_of_a_failed_payment_releases_its_successors() {
         let mut queue = build_queue(&[Priority::Normal; 2]);
         queue.start_submission(0);
-        let _backoff = queue.start_backoff(0, &Failure::Other { reason: "allowance".into() });
+        let _backoff = queue.start_backoff(
+            0,
+            &Failure::Other { reason: "allowance".into(), code: ErrorCode::AllowanceExceeded },
+        );
         assert!(queue.start_submission(1).is_none() && queue.is_failing());
         queue.remove_payment(0, PaymentResult::Refused(Refusal::from_withdrawal()));
         assert_eq!(list_sequences(&mut queue, 0), [1]);

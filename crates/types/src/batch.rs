@@ -28,7 +28,7 @@ pub const MAX_AMOUNT: u64 = 999_999_999_999_999_999;
 /// The default time from signing to `expires_at_ms`.
 pub const DEFAULT_VALIDITY_MS: u64 = 3_600_000;
 
-const UTC_OFFSET_RANGE_MINUTES: std::ops::RangeInclusive<i16> = -720..=840;
+pub const UTC_OFFSET_RANGE_MINUTES: std::ops::RangeInclusive<i16> = -720..=840;
 const SIGNATURE_LENGTH: usize = 64;
 
 define_formats! {

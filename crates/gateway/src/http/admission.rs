@@ -10,9 +10,9 @@ use crate::{
     Gateway,
     credentials::Token,
     journal::{Admission, AdmissionTerms, PaymentRequest},
-    message::{Message, Origin, Payment},
+    message::{Message, Origin, Payment, Priority},
     result::PaymentResult,
-    scheduler::{Backlog, Load},
+    scheduler::Load,
     submitter::FENCE_CAUSE,
 };
 
@@ -20,8 +20,9 @@ pub(super) fn check_fence(is_fenced: bool) -> Result<(), Error> {
     if is_fenced { Err(ErrorCode::Unavailable.with(FENCE_CAUSE)) } else { Ok(()) }
 }
 
-fn check_capacity(gateway: &Gateway, is_held: bool) -> Result<(), Error> {
-    let (Backlog { due, held }, config) = (gateway.submitter.lock_queue().get_backlog(), &gateway.config);
+fn check_capacity(gateway: &Gateway, priority: Priority, is_held: bool) -> Result<(), Error> {
+    let (queue, config) = (gateway.submitter.lock_queue(), &gateway.config);
+    let (due, held) = (queue.compute_due_load(priority), queue.get_backlog().held);
     let (load, has_capacity, state, advice) = if is_held {
         let has_capacity = held.is_below(config.max_held_payments, config.max_held_transfers);
         (held, has_capacity, "held", "when it is due, or raise max_held_payments and max_held_transfers")
@@ -43,7 +44,7 @@ enum Precondition {
     None,
     /// The first read after the start, which may have timed out.
     FirstRead,
-    /// [`crate::submitter::Submitter::scan_history`].
+    /// A scan of the history up to a fresh read.
     History,
     /// [`crate::submitter::Submitter::revoke_lost_signatures`].
     Revocation,
@@ -84,7 +85,7 @@ pub(super) async fn admit_message(
             Precondition::None => {}
             Precondition::FirstRead => submitter.wait_for_first_read().await,
             Precondition::History | Precondition::Revocation => {
-                time_ms = Some(submitter.scan_history().await.inspect_err(record_decline)?.time_ms);
+                time_ms = Some(submitter.reader.scan_history().await.inspect_err(record_decline)?.time_ms);
             }
         }
         if let Some(payment) = refused_payment.take() {
@@ -136,10 +137,10 @@ async fn admit_payment(
     precondition: Precondition,
 ) -> Result<AdmissionStep, Error> {
     let (submitter, monitor) = (Arc::clone(&gateway.submitter), Arc::clone(&gateway.monitor));
-    let ledger_time_ms = submitter.ledger_time.estimate_time_ms();
+    let ledger_time_ms = submitter.reader.get_time().estimate_time_ms();
     let time_ms = ledger_time_ms.unwrap_or_else(get_unix_ms);
     let (payment, fence) =
-        (Arc::new(add_origin(token, payment, time_ms)), check_fence(submitter.is_fenced()));
+        (Arc::new(add_origin(token, payment, time_ms)), check_fence(submitter.reader.is_fenced()));
     let is_premature = ledger_time_ms.is_none() && precondition < Precondition::FirstRead;
     let allows_resumption = fence.is_ok() && !is_premature;
     let capacity = fence.and_then(|()| {
@@ -148,9 +149,9 @@ async fn admit_payment(
                 or its time was ahead of this machine's clock";
             return Err(ErrorCode::Unavailable.with(cause));
         }
-        check_capacity(gateway, payment.window.get_earliest_ms() > time_ms)
+        check_capacity(gateway, payment.priority, payment.window.get_earliest_ms() > time_ms)
     });
-    let held_capacity = check_capacity(gateway, true);
+    let held_capacity = check_capacity(gateway, payment.priority, true);
     let expires_at_ms = submitter.estimate_expiry_ms(&payment);
     let terms = AdmissionTerms {
         ledger_time_ms,

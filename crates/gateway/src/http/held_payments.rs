@@ -68,13 +68,13 @@ pub(super) async fn withdraw_payment(
         _ => None,
     };
     // Another client may have sent the same batch, and the gateway with the current key may hold it too.
-    let scan = submitter.scan_history().await;
+    let scan = submitter.reader.scan_history().await;
     let ledger = scan.as_ref().ok().copied();
     let confirmation = match (scan, &requested) {
         (Ok(ledger), Some(stored)) => submitter.confirm_withdrawal_with_timeout(stored, ledger).await,
         (scan, _) => scan.map(drop).map_err(|error| anyhow::anyhow!(error.message)),
     };
-    check_fence(submitter.is_fenced())?;
+    check_fence(submitter.reader.is_fenced())?;
     let is_final = match ledger {
         Some(ledger) => !submitter.has_unrevoked_signatures(ledger.time_ms).await?,
         None => false,

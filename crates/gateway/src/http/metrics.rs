@@ -4,7 +4,11 @@ use std::sync::Arc;
 
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use meridel_api::DiskSpace;
-use prometheus_client::{encoding::text, metrics::gauge::ConstGauge, registry::Registry};
+use prometheus_client::{
+    encoding::text,
+    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
 
 use crate::{Gateway, credentials::Credentials, journal::find_backup_time_s, scheduler::Backlog};
 
@@ -14,13 +18,16 @@ const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=u
 pub(super) async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl IntoResponse {
     let (mut registry, mut body) = (Registry::with_prefix("meridel_gateway"), String::new());
     gateway.monitor.register_counters(&mut registry);
+    gateway.balances.register_gauges(&mut registry);
+    let foreign_debits = ConstCounter::new(gateway.driver.journal.get_foreign_debit_count());
+    registry.register("foreign_debits", "Settled batches of the bank that the journal lacks", foreign_debits);
     let (config, submitter, path) = (&gateway.config, &gateway.submitter, &gateway.journal_path);
     let (Backlog { due, held }, longest_wait, suspended_count) = {
         let queue = submitter.lock_queue();
         (queue.get_backlog(), queue.find_longest_wait(), queue.count_suspended_payments())
     };
     let Credentials { certificate_expiry_s, has_reload_failed, .. } = *gateway.credentials.borrow();
-    let read_age = submitter.ledger_time.get_read_age();
+    let read_age = submitter.reader.get_time().get_read_age();
     let journal_sizes = ["sqlite", "sqlite-wal"].map(|extension| path.with_extension(extension).metadata());
     let journal_bytes: u64 = journal_sizes.iter().flatten().map(|metadata| metadata.len()).sum();
     let count = |count: usize| Some(count as f64);
@@ -43,17 +50,17 @@ pub(super) async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl Int
             "For how long the oldest due payment has waited",
             Some(longest_wait.as_secs_f64()),
         ),
-        ("failing", "1 while /healthz is 503", Some(submitter.is_failing().into())),
+        ("failing", "1 while /healthz is 503", Some(submitter.find_failure_cause().is_some().into())),
         (
             "fenced",
             "1 while the gateway lacks the bank's current payment key",
-            Some(submitter.is_fenced().into()),
+            Some(submitter.reader.is_fenced().into()),
         ),
         ("ledger_read_age_seconds", "Since the last verified read", read_age.map(|age| age.as_secs_f64())),
         (
             "ledger_time_lead_seconds",
             "The time of that read minus the local time",
-            submitter.ledger_time.get_lead_ms().map(|lead_ms| lead_ms as f64 / 1000.0),
+            submitter.reader.get_time().get_lead_ms().map(|lead_ms| lead_ms as f64 / 1000.0),
         ),
         ("journal_bytes", "The size of the journal", Some(journal_bytes as f64)),
         (

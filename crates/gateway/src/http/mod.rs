@@ -35,6 +35,7 @@ type HttpResult<T> = Result<T, HttpError>;
 pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
     Router::new()
         .route("/v1/payments/{batch_id}/receipt", get(payments::get_receipt_file))
+        .route("/v1/receipts/{position}", get(payments::get_receipt_file_by_position))
         .route("/v1/held", get(held_payments::list_held_payments))
         .route("/v1/backlog", get(get_backlog))
         .route("/v1/status", get(queries::get_status))
@@ -86,16 +87,15 @@ async fn authorize(
         .into())
 }
 
-/// Needs no token, so it gives no cause.
 async fn get_health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>) {
     gateway.submitter.wait_for_first_round().await;
     gateway.submitter.wait_for_payment_key().await;
-    let (http_status, status) = if gateway.submitter.is_failing() {
-        (StatusCode::SERVICE_UNAVAILABLE, "failing")
-    } else {
-        (StatusCode::OK, "ok")
-    };
-    (http_status, Json(json!({ "status": status })))
+    match gateway.submitter.find_failure_cause() {
+        Some(cause) => {
+            (StatusCode::SERVICE_UNAVAILABLE, Json(json!({ "status": "failing", "cause": cause })))
+        }
+        None => (StatusCode::OK, Json(json!({ "status": "ok" }))),
+    }
 }
 
 async fn get_backlog(State(gateway): State<Arc<Gateway>>) -> Json<Value> {

@@ -102,12 +102,12 @@ pub(super) async fn parse_message(
         let (parser, options) = (Arc::clone(&parser), options.clone());
         run_parser(gateway, body, move |body| parser.parse_with_known_members(body, &options))
     };
-    if gateway.submitter.has_failed_member_read()
+    if gateway.submitter.reader.has_failed_member_read()
         && let Some(message) = parse_in_outage().await?
     {
         return Ok(Ok(message));
     }
-    match gateway.submitter.read_members().await {
+    match gateway.submitter.reader.read_members().await {
         Ok(members) => {
             run_parser(gateway, body, move |body| parser.parse_with_members(body, &options, &members)).await
         }

@@ -9,8 +9,9 @@ use axum::{
     response::Response,
 };
 use meridel_api::web::LimitedBody;
+use meridel_client::Client;
 use meridel_iso20022::{MAX_FILE_BYTES, Reason};
-use meridel_types::{Error, ErrorCode, ReceiptFile};
+use meridel_types::{Error, ErrorCode, Receipt, ReceiptFile};
 use serde::Deserialize;
 
 use super::{
@@ -99,7 +100,25 @@ pub(super) async fn get_receipt_file(
     let Progress::Finished(PaymentResult::Ordered(receipt)) = progress else {
         return Err(ErrorCode::NotFound.with(format!("batch {batch_id:?} has no receipt")).into());
     };
-    let client = &gateway.client;
+    build_receipt_file(&gateway.client, receipt).await
+}
+
+/// Serves any entry, so that a creditor has the proof of a credit in its feed.
+pub(super) async fn get_receipt_file_by_position(
+    State(gateway): State<Arc<Gateway>>,
+    Path(position): Path<u64>,
+) -> HttpResult<Json<ReceiptFile>> {
+    // A node's `not_found` proves nothing.
+    let ledger_size = gateway.client.get_status().await.map_err(convert_client_error)?.ledger_size;
+    if position >= ledger_size {
+        let message = format!("position is {position}, and the ledger has {ledger_size} entries");
+        return Err(ErrorCode::NotFound.with(message).into());
+    }
+    let receipt = gateway.client.get_committed_receipt(position).await.map_err(convert_client_error)?;
+    build_receipt_file(&gateway.client, receipt).await
+}
+
+async fn build_receipt_file(client: &Client, receipt: Receipt) -> HttpResult<Json<ReceiptFile>> {
     client.fetch_membership(receipt.entry.epoch).await.map_err(convert_client_error)?;
     client.fetch_links_before(receipt.entry.epoch).await.map_err(convert_client_error)?;
     Ok(Json(client.get_verifier().build_receipt_file(receipt)))

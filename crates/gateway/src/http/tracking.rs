@@ -55,7 +55,7 @@ impl TrackedPayment {
     /// Waits for the result, unless the payment is held for longer than `wait`.
     pub async fn wait_unless_held(&mut self, gateway: &Gateway, wait: Duration) {
         let find_end_ms =
-            || Some(gateway.submitter.ledger_time.estimate_time_ms()? + wait.as_millis() as u64);
+            || Some(gateway.submitter.reader.get_time().estimate_time_ms()? + wait.as_millis() as u64);
         let is_beyond_wait = |time_ms| find_end_ms().is_some_and(|end_ms| time_ms > end_ms);
         let is_early = is_beyond_wait(self.payment.window.get_earliest_ms());
         let is_reached =

@@ -3,10 +3,10 @@
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{Hash, encode};
+use meridel_types::{Batch, Hash, encode};
 
 use super::{
-    keys::Table,
+    keys::{Table, get_final_number},
     readings::find_deadline_ms,
     records::{Records, Trailing},
     retention::{RETENTION_MS, schedule_deletion},
@@ -89,6 +89,19 @@ pub(super) fn insert_claim(
     transfer_keys.iter().try_for_each(|(key, transfer)| records.put_value(key, transfer))?;
     let keys = [claim_key, id_key].into_iter().chain(transfer_keys.into_iter().map(|(key, _)| key));
     schedule_deletion(records, Table::DelayedDeletions, get_deletion_ms(payment), &Vec::from_iter(keys))
+}
+
+/// Whether a message with the content of `batch` was accepted or signed through this journal.
+pub(super) fn has_claim(records: Records, batch: &Batch) -> Result<bool> {
+    let prefix = Table::ClaimedBatches.build_id_key(&batch.batch_id, &[]);
+    for (key, _) in records.list_prefix::<StoredContent>(&prefix)? {
+        let claim: Option<Claim> =
+            records.find_value(&Table::Claims.build_number_key(get_final_number(&key), &[]))?;
+        if claim.is_some_and(|claim| claim.signed_hash == compute_signed_hash(batch)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Frees the identifiers of a message that is refused.

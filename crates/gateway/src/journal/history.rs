@@ -14,6 +14,7 @@ use meridel_types::{
 use super::{
     Journal,
     cancellations::record_cancellation,
+    foreign_debits::{count_foreign_debits, start_counting},
     keys::{Table, get_final_number},
     payments::find_first_acceptance_ms,
     records::{Records, Trailing},
@@ -94,6 +95,7 @@ pub(super) struct ScanState {
     /// The ledger of the last scan that succeeded.
     indexed: Option<LedgerCommitment>,
     first: Option<LedgerCommitment>,
+    foreign_debit_count: u64,
 }
 
 impl Journal {
@@ -111,6 +113,11 @@ impl Journal {
         self.scans.borrow().first
     }
 
+    /// Returns the count at the end of the last scan.
+    pub(crate) fn get_foreign_debit_count(&self) -> u64 {
+        self.scans.borrow().foreign_debit_count
+    }
+
     /// Indexes the bank's entries at least up to the end of `ledger`, which must be verified.
     pub async fn index_history(&self, ledger: LedgerCommitment) -> Result<()> {
         self.scans.send_modify(|scans| {
@@ -125,7 +132,12 @@ impl Journal {
         }) {
             return Ok(());
         }
-        let progress = self.database.run_operation(read_progress).await?;
+        let read = move |records: Records| {
+            let progress = read_progress(records)?;
+            let position = progress.cursor.map_or(ledger.size, |cursor| cursor.position);
+            Ok((progress, start_counting(records, position)?))
+        };
+        let (progress, mut foreign_debit_count) = self.database.run_operation(read).await?;
         let cursor = progress.cursor;
         if indexed.is_none() {
             self.check_ledger_size(&progress, ledger).await?;
@@ -168,11 +180,14 @@ impl Journal {
                 root.iter().try_for_each(|root| {
                     records.put_value(&Table::CursorRoot.build_key(&[]), &(position, root))
                 })?;
-                advance_cursor(records, position, ledger.time_ms)
+                advance_cursor(records, position, ledger.time_ms)?;
+                count_foreign_debits(records, &entries)
             };
-            self.database.run_operation(record).await?;
+            foreign_debit_count = self.database.run_operation(record).await?;
         }
-        self.scans.send_modify(|scans| scans.indexed = Some(ledger));
+        self.scans.send_modify(|scans| {
+            (scans.indexed, scans.foreign_debit_count) = (Some(ledger), foreign_debit_count)
+        });
         Ok(())
     }
 

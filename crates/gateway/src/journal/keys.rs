@@ -94,6 +94,8 @@ pub(super) enum Table {
     Deadlines = 53,
     /// By an encoded `CancelledBatch` of an indexed entry: nothing.
     Cancellations = 60,
+    /// The `ForeignDebits`.
+    ForeignDebits = 61,
 }
 
 impl Table {

@@ -2,6 +2,7 @@
 //! journal carries a mark, and gives no final refusal that one of them could contradict.
 
 use anyhow::Result;
+use meridel_iso20022::Reason;
 use meridel_types::{DAY_MS, Date, Error, PublicKey};
 
 use super::{
@@ -78,18 +79,22 @@ pub(super) fn may_have_lost_signature(
     time_ms: Option<u64>,
 ) -> Result<bool> {
     Ok(find_mark(records)?.is_some()
-        && time_ms.is_none_or(|time_ms| is_due_in_any_zone(payment, time_ms))
+        && time_ms.is_none_or(|time_ms| may_be_due(payment, time_ms))
         && !is_blocked_by_entry(records, payment)?)
 }
 
-/// The replaced journal may have had another `business_time_zone`.
-fn is_due_in_any_zone(payment: &Payment, time_ms: u64) -> bool {
-    payment.batch.get_window_ms().contains(&time_ms)
-        && payment.window.value_date.is_none_or(|date| {
-            let start_ms = date.get_start_ms();
-            (start_ms.saturating_sub(MAX_ZONE_LEAD_MS)..start_ms + DAY_MS + MAX_ZONE_LAG_MS)
-                .contains(&time_ms)
-        })
+/// Whether the ledger's rules on times allow a copy to settle. The replaced journal may have had another
+/// `business_time_zone`, so a value date counts in every zone.
+fn may_be_due(payment: &Payment, time_ms: u64) -> bool {
+    let Payment { batch, window, .. } = payment;
+    let is_value_date = |date: Date| {
+        let start_ms = date.get_start_ms();
+        (start_ms.saturating_sub(MAX_ZONE_LEAD_MS)..start_ms + DAY_MS + MAX_ZONE_LAG_MS).contains(&time_ms)
+    };
+    let is_past_deadline = window.check_time(time_ms).is_err_and(|late| late.reason == Reason::Expired);
+    batch.get_window_ms().contains(&time_ms)
+        && window.value_date.is_none_or(is_value_date)
+        && !is_past_deadline
 }
 
 /// Whether an entry has taken the payment's id or settled one of its UETRs, or the payment is withdrawn. The

@@ -9,6 +9,7 @@ mod claims;
 mod commit_counter;
 mod copies;
 mod database;
+mod foreign_debits;
 mod history;
 mod identification;
 mod keys;

@@ -1,10 +1,7 @@
 //! Confirms a withdrawal by publishing it on the ledger. A disk that is rolled back loses both withdrawals
 //! and signatures: the entry restores the first, and makes the second stale.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use meridel_types::{Batch, Date, Error, KeyHandle, LedgerCommitment, Receipt, SecretKey, encode};
@@ -13,7 +10,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{READ_TIMEOUT, Submitter, limit_read_time, withdrawal_key::WithdrawalKey};
+use super::{
+    Submitter,
+    reader::{READ_TIMEOUT, limit_read_time},
+    withdrawal_key::WithdrawalKey,
+};
 use crate::{
     cancellation::{Record, RecordSender},
     journal::{StoredPayment, Verdict, Withdrawal, WithdrawnMessage},
@@ -36,8 +37,8 @@ const MAX_LEDGER_SIZE: u64 = 1 << 52;
 impl RecordSender for Submitter {
     /// Signs without the HSM.
     async fn send_record(&self, mut batch: Batch) -> Result<Receipt> {
-        ensure!(!self.is_halted.load(Ordering::Relaxed), "the ledger is halted");
-        let payment_key = Arc::clone(&self.payment_key.borrow());
+        ensure!(!self.reader.is_halted(), "the ledger is halted");
+        let payment_key = self.reader.get_payment_key();
         let secret = match &*payment_key {
             KeyHandle::Memory(secret) => SecretKey::clone(secret),
             KeyHandle::External(_) => {
@@ -55,11 +56,11 @@ impl RecordSender for Submitter {
 impl Submitter {
     /// Returns once no signature of a replaced journal can contradict a refusal of `payment`.
     pub async fn revoke_lost_signatures(&self, payment: &Arc<Payment>) -> Result<(), Error> {
-        let time_ms = self.ledger_time.estimate_time_ms();
+        let time_ms = self.reader.get_time().estimate_time_ms();
         if self.driver.journal.find_missing_record(Arc::clone(payment), false, time_ms).await?.is_none() {
             return Ok(());
         }
-        let ledger = self.scan_history().await?;
+        let ledger = self.reader.scan_history().await?;
         limit_read_time(self.driver.record_refusal(payment, false, ledger.time_ms, self)).await
     }
 
@@ -69,7 +70,7 @@ impl Submitter {
         batch_id: String,
         sequence: Option<u64>,
     ) -> Result<Withdrawal, Error> {
-        let ledger_time_ms = self.ledger_time.get_last_time_ms();
+        let ledger_time_ms = self.reader.get_time().get_last_time_ms();
         let submitter = Arc::clone(self);
         let update_queue = move |withdrawal| {
             match &withdrawal {
@@ -91,7 +92,7 @@ impl Submitter {
         self.driver.journal.withdraw_payment(batch_id, sequence, ledger_time_ms, update_queue).await
     }
 
-    /// Confirms a requested or repeated withdrawal. `ledger` must be from a [`Self::scan_history`] after the request.
+    /// Confirms a requested or repeated withdrawal. `ledger` must be from a scan of the history after the request.
     async fn confirm_withdrawal(
         self: &Arc<Self>,
         sequence: u64,
@@ -118,7 +119,7 @@ impl Submitter {
     }
 
     /// Whether a batch from before this process can still settle without an entry in the index. It may be the
-    /// correction of a withdrawn payment, which a rollback has lost. `time_ms` is from [`Self::scan_history`].
+    /// correction of a withdrawn payment, which a rollback has lost. `time_ms` is from a scan of the history.
     pub async fn has_unrevoked_signatures(&self, time_ms: u64) -> Result<bool, Error> {
         let Some(first) = self.driver.journal.get_first_ledger() else { return Ok(true) };
         Ok(Date::from_unix_ms(time_ms) == Date::from_unix_ms(first.time_ms)
@@ -132,7 +133,7 @@ impl Submitter {
             (self.driver.compute_revoking_size()?, Some(due_ms - 1))
         } else {
             // A series of such entries would otherwise make every attempt of a payment stale.
-            while self.lock_queue().is_repeating_stale_check() && !self.is_halted.load(Ordering::Relaxed) {
+            while self.lock_queue().is_repeating_stale_check() && !self.reader.is_halted() {
                 sleep(STALE_POLL_INTERVAL).await;
             }
             (MAX_LEDGER_SIZE, None)
@@ -196,7 +197,7 @@ impl Submitter {
         if requests.is_empty() && messages.is_empty() {
             return Ok(());
         }
-        let ledger = self.scan_history().await?;
+        let ledger = self.reader.scan_history().await?;
         for chunk in requests.chunks(MAX_CONCURRENT_COUNT) {
             let tasks =
                 JoinSet::from_iter(

@@ -1,6 +1,6 @@
 //! Payments that come again: under another id, spelling or date, after days, and to a new journal.
 
-use meridel_types::{BankId, MotionAction};
+use meridel_types::{BankId, Batch, MotionAction};
 use std::thread;
 
 use crate::fixture::*;
@@ -402,4 +402,22 @@ fn invalid_file_names_its_settled_transaction_id() {
         );
         gateway.post_payment(query, "text/csv", &text).assert_names_settled(&["NARR", "DU03"], 1);
     }
+}
+
+#[apply(register_test!)]
+fn id_that_conflicts_keep_reserved_beyond_the_index_is_refused() {
+    let mut cluster = Cluster::start_at_noon();
+    let build_payment = |day_count: i16| {
+        let mut payment = build_json("daily", &[(0, 1)]);
+        payment["date"] = serde_json::json!(get_later_date(day_count));
+        payment
+    };
+    for day_count in (0..96).step_by(6) {
+        let batch = cluster.build_batch("daily", &[(0, 1)]);
+        cluster.submit_batch(Batch { date: get_later_date(day_count + 1), expires_at_ms: u64::MAX, ..batch });
+        cluster.advance_clock(6 * DAY_S);
+    }
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("", &build_payment(96)).to_error(), (409, "duplicate_message".into()));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1);
 }

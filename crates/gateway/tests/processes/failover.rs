@@ -306,3 +306,19 @@ fn suspended_payment_refuses_no_correction_that_may_have_been_signed() {
     cluster.end_halt();
     assert_eq!([restored.withdraw_payment("rent").status, post("rent", 0)], [200; 2]);
 }
+
+#[apply(register_test!)]
+fn payments_behind_a_suspended_one_leave_room_for_urgent_ones() {
+    let cluster = Cluster::create();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("suspended", &[(0, 1)])).status, 202);
+    create_backup(&gateway.get_config_path(), &get_bank_path(&cluster, "backup")).unwrap();
+    drop((gateway, start_second_site(&cluster, None)));
+    cluster.start_nodes();
+    let config = format!("{CONFIG}client = 'second-client.toml'\nmax_pending_payments = 1");
+    let restored = cluster.try_start_gateway_at(&get_bank_path(&cluster, "second.toml"), &config).unwrap();
+    let post = |query, batch_id| restored.post_json(query, &build_json(batch_id, &[(0, 1)])).status;
+    assert_eq!(post("wait_ms=0", "behind"), 202);
+    restored.assert_behind_barrier("behind");
+    assert_eq!([post("wait_ms=0", "excess"), post("priority=urgent&wait_ms=90000", "urgent")], [429, 200]);
+}

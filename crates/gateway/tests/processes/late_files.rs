@@ -68,7 +68,8 @@ fn correction_of_a_pending_late_file_is_paid_once_that_is_refused() {
     let cluster = Cluster::start_at_noon();
     let (gateway, correction) = (cluster.start_gateway(0), build_json("late", &[(0, 1)]));
     // A new journal could refuse nothing in the halt before its first record.
-    assert_eq!(gateway.post_json("", &build_late_json("first")).status, 422);
+    assert_eq!(gateway.post_xml("", &build_dated("first", 1, 1, 3)).status, 202);
+    assert_eq!(gateway.confirm_withdrawal("first"), 200);
     cluster.start_halt();
     assert_eq!(gateway.post_json("wait_ms=0", &build_late_json("late")).status, 202);
     wait_until(|| gateway.get_path("/healthz").status == 200);

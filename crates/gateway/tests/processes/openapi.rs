@@ -56,7 +56,10 @@ fn document_matches_the_routes_and_their_answers() {
     }
 
     for (path, operations) in paths {
-        let target = path.replace("{batch_id}", "id").replace("{uetr}", &build_uetr(1).to_string());
+        let target = path
+            .replace("{batch_id}", "id")
+            .replace("{position}", "0")
+            .replace("{uetr}", &build_uetr(1).to_string());
         for method in ["get", "post", "put", "patch", "delete"] {
             let send_request = |query: &str, token: &str| {
                 let request = ureq::http::Request::builder().method(&*method.to_uppercase());

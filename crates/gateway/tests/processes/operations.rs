@@ -5,7 +5,7 @@ use std::{
     net::TcpStream,
 };
 
-use meridel_types::{Addresses, MotionAction};
+use meridel_types::{Addresses, MotionAction, ReceiptFile, testing::get_euro};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -141,4 +141,51 @@ fn connections_are_limited_by_the_configuration() {
         send_request("/v1/backlog").read_exact(&mut status_line).unwrap();
         assert_eq!(&status_line[9..], expected_status.as_bytes());
     }
+}
+
+#[apply(register_test!)]
+fn metrics_show_the_funds_and_the_debits_that_the_journal_lacks() {
+    let cluster = Cluster::start();
+    cluster.submit_batch(cluster.build_batch("before-the-journal", &[(0, 1)]));
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("", &build_json("own", &[(0, 2)])).status, 200);
+    drop(gateway);
+    let bank = cluster.open_client(0).get_bank();
+    cluster.pass_motion(MotionAction::ChangeLimit { bank, currency: get_euro(), credit_limit: 1000 });
+    cluster.submit_batch(cluster.build_batch("foreign", &[(0, 4)]));
+    cluster.submit_batch(cluster.build_batch("unpaid", &[(0, 2 * OPENING_BALANCE as u64)]));
+    // The second start reads the count from the journal.
+    for _ in 0..2 {
+        let gateway = cluster.start_gateway(0);
+        wait_until(|| gateway.get_path("/healthz").status == 200);
+        assert_eq!(gateway.get_metric("foreign_debits_total"), 1.0);
+        wait_until(|| gateway.get_path("/metrics").text.contains("available_funds{currency=\"EUR\"}"));
+        let funds = ["balance", "available_funds"]
+            .map(|name| gateway.get_metric(&format!("{name}{{currency=\"EUR\"}}")));
+        assert_eq!(funds.map(|amount| amount as i64 - OPENING_BALANCE), [-7, 993]);
+    }
+}
+
+#[apply(register_test!)]
+fn health_and_first_answer_name_their_causes() {
+    let cluster = Cluster::start_at_noon();
+    cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 0 });
+    let gateway = cluster.start_gateway(0);
+    let report = gateway.post_xml("wait_ms=0&format=json", &build_dated("held", 1, 1, 3)).to_json();
+    assert!(report["message"].as_str().unwrap().starts_with("held"), "{report}");
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("due", &[(0, 1)])).status, 202);
+    wait_until(|| gateway.get_path("/healthz").to_json()["cause"] == "allowance_exceeded");
+}
+
+#[apply(register_test!)]
+fn creditor_gets_a_receipt_by_its_position() {
+    let cluster = Cluster::start();
+    let (receipt, gateway) =
+        (cluster.submit_batch(cluster.build_batch("credit", &[(0, 1)])), cluster.start_gateway(1));
+    let file: ReceiptFile = serde_json::from_str(&gateway.get_path("/v1/receipts/0").text).unwrap();
+    assert_eq!(file.receipt.entry, receipt.entry);
+    assert_eq!(
+        ["1", "-1"].map(|position| gateway.get_path(&format!("/v1/receipts/{position}")).status),
+        [404, 400]
+    );
 }

@@ -1,6 +1,6 @@
 //! Value dates, time limits, expiry, retention and wrong clocks.
 
-use std::{thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use meridel_types::{BankId, MotionAction};
 use serde_json::json;
@@ -360,7 +360,7 @@ fn ledger_time_that_is_ahead_neither_pays_nor_rejects_a_held_payment() {
         // The check of this payment would follow that of the held one.
         gateway.post_xml("wait_ms=0", &build_limited(3, ""));
         gateway.assert_waits_for_ledger_time("m3");
-        assert_eq!(gateway.get_path("/healthz").status, 503);
+        assert_eq!(gateway.get_path("/healthz").to_json()["cause"], "ledger_time_ahead");
         assert!(gateway.get_metric("ledger_time_lead_seconds") > (lead_days * DAY_S - HOUR_S) as f64);
         drop(gateway);
         let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}retention_days = 8")).unwrap();
@@ -399,4 +399,25 @@ fn reset_of_ledger_time_extends_no_expiry() {
     cluster.advance_clock(2 * DAY_S);
     cluster.end_halt();
     assert_eq!(wait_for_code(&cluster.start_gateway(0), 1), "TM01");
+}
+
+/// Each payment settles in the window of the zone that accepted it, when the other zone has another date.
+#[apply(register_test!)]
+fn change_of_the_time_zone_moves_no_value_date() {
+    for (zone, duration_s) in [("America/New_York", 13 * HOUR_S), ("Asia/Tokyo", 35 * HOUR_S)] {
+        let mut cluster = Cluster::start_at_noon();
+        assert_eq!(
+            cluster.start_gateway(0).post_xml("", &build_limited(1, &format_value_date(1))).status,
+            202
+        );
+        let path = cluster.devnet.get_node(0).get_client_config_path();
+        let config = format!("business_time_zone = '{zone}'\n{}", fs::read_to_string(&path).unwrap());
+        fs::write(path, config).unwrap();
+        cluster.advance_clock(duration_s);
+        assert_eq!(wait_for_code(&cluster.start_gateway(0), 1), "ACSC");
+        let notification = cluster.start_gateway(1).get_path("/v1/credits?cursor=0&format=camt054").text;
+        let value_date =
+            notification.split_once("<ValDt>").expect(&notification).1.split_once("<Dt>").unwrap().1;
+        assert!(value_date.starts_with(&get_later_date(1).to_string()), "{zone}: {notification}");
+    }
 }

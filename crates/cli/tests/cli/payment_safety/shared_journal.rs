@@ -252,8 +252,6 @@ fn file_that_submit_refuses_as_late_in_a_halt_leaves_its_id_free() {
         let time = format!("12:{:02}:{:02}Z", deadline_s / 60, deadline_s % 60);
         submit_message(&bank, &build_timed_message(&bank, "RjctTm", &time))
     };
-    // A new journal's first refusal needs an entry, so it comes before the halt.
-    assert_eq!(submit(0), Answer::Rejected("TM01".into()));
     pass_motion(&bank, "exclude");
     let deadline_s = (bank.clock.get_unix_ms() - START_MS) / 1000 + 20;
     assert_eq!(submit(deadline_s), Answer::Pending);

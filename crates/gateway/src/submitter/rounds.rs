@@ -1,0 +1,318 @@
+//! One task works in rounds: it reads the history up to a fresh ledger, checks the payments that are
+//! due, and signs them in the order of their acceptance. Each names the last earlier one without a
+//! result as its predecessor, so that the ledger keeps that order whichever nodes receive them.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use meridel_client::ClientError;
+use meridel_types::{Batch, Date, ErrorCode, KeyHandle, LedgerCommitment, SignedBatch};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{FENCE_CAUSE, Submitter, reader::LedgerRead};
+use crate::{
+    driver::is_stale_check,
+    journal::{Attempt, Delay, LedgerView, Verdict},
+    ledger_time::LedgerClock,
+    result::PaymentResult,
+    scheduler::{Candidate, ChainConditions, ExpiryStart, Failure, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
+};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+const STALE_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A standby gateway stays fenced for months.
+const FENCED_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Bounds the history that a payment must scan before it is signed.
+const SCAN_INTERVAL: Duration = Duration::from_secs(10);
+/// The least wait for a held payment, in case ledger time stands still.
+const MIN_HOLD_DELAY: Duration = Duration::from_millis(100);
+/// The interval between checks of a payment behind one of `meridel submit`, which notifies nobody.
+const SUBMIT_POLL_INTERVAL_MS: u64 = 2000;
+const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or an earlier release may have misread its file; \
+    send it again, or withdraw it; if it gets 409, withdraw it and send it under a new id";
+const BARRIER_CAUSE: &str = "an earlier payment of its priority is suspended; GET /v1/held lists it";
+const WITHDRAWAL_CAUSE: &str =
+    "its withdrawal is requested, and is confirmed once the ledger has recorded it";
+/// An estimated expiry within this error is kept, which saves a sync.
+const EXPIRY_TOLERANCE_MS: u64 = 250;
+/// The number of payments that are checked ahead of an HSM.
+const HSM_CHECK_COUNT: usize = 8;
+/// The time for which a round signs with an HSM, which bounds the wait of an urgent payment.
+const HSM_ROUND_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the batch must be signed again")]
+struct AbortError;
+
+/// Returns the hold that `verdict` asks for, and its cause.
+fn find_hold<'a>(
+    attempt: &Attempt,
+    verdict: &'a Verdict,
+    is_behind_barrier: bool,
+) -> Option<(Hold, &'a str)> {
+    let (time_ms, earliest_ms) = (attempt.ledger.time_ms, attempt.payment.window.get_earliest_ms());
+    let (until_ms, blocker, cause) = match verdict {
+        Verdict::Wait(Delay::Early(rejection)) => (earliest_ms, None, rejection.message.as_str()),
+        Verdict::Wait(Delay::Behind { cause, sequence: None }) => {
+            (time_ms + SUBMIT_POLL_INTERVAL_MS, None, &**cause)
+        }
+        Verdict::Wait(Delay::Behind { cause, sequence }) => (u64::MAX, *sequence, &**cause),
+        Verdict::Wait(Delay::Suspended) => (u64::MAX, None, SUSPENSION_CAUSE),
+        Verdict::Wait(Delay::WithdrawalRequested) => (u64::MAX, None, WITHDRAWAL_CAUSE),
+        Verdict::Wait(Delay::NoKey { .. }) if is_behind_barrier => (u64::MAX, None, BARRIER_CAUSE),
+        _ => return None,
+    };
+    let late_ms = Some(attempt.payment.get_last_ms() + 1).filter(|&late_ms| late_ms > time_ms);
+    let until_ms = until_ms.min(time_ms + MAX_HOLD_STEP_MS).min(late_ms.unwrap_or(u64::MAX));
+    let restarts_expiry = matches!(verdict, Verdict::Wait(Delay::Behind { .. }));
+    let is_behind_barrier = matches!(verdict, Verdict::Wait(Delay::NoKey { .. }));
+    Some((Hold { until_ms, blocker, restarts_expiry, is_behind_barrier }, cause))
+}
+
+impl Submitter {
+    pub(super) async fn run_rounds(self: Arc<Self>) {
+        let mut recorded_view = None;
+        loop {
+            match self.run_round(&mut recorded_view).await {
+                Ok(ledger_time_ms) => self.wait_for_work(ledger_time_ms).await,
+                Err(error) => {
+                    let reason = format!("{error:#}");
+                    if self.lock_queue().set_round_failure(Some(reason.clone())) {
+                        tracing::warn!(?reason, "no payment can be checked");
+                    }
+                    sleep(if self.reader.is_fenced() { FENCED_RETRY_DELAY } else { MIN_RETRY_DELAY }).await;
+                }
+            }
+        }
+    }
+
+    async fn wait_for_work(&self, ledger_time_ms: u64) {
+        let release_ms = self.lock_queue().find_next_release_ms(ledger_time_ms);
+        let hold_delay = release_ms.map(|release_ms| Duration::from_millis(release_ms - ledger_time_ms));
+        let has_work = |queue: &mut Queue| {
+            queue.has_finished_barrier() || !queue.list_candidates(ledger_time_ms, Instant::now()).is_empty()
+        };
+        let wait = async {
+            while !has_work(&mut self.lock_queue()) {
+                self.queue_change.notified().await;
+            }
+        };
+        let _ = timeout(hold_delay.unwrap_or(SCAN_INTERVAL).clamp(MIN_HOLD_DELAY, SCAN_INTERVAL), wait).await;
+    }
+
+    /// Indexes the history up to `ledger`. That can take long, so it keeps the fence up to date meanwhile.
+    async fn index_history(&self, ledger: LedgerCommitment) -> Result<()> {
+        let repeat_reads = async {
+            loop {
+                sleep(FENCED_RETRY_DELAY).await;
+                let _ = self.reader.read_ledger().await;
+            }
+        };
+        tokio::select! {
+            result = self.driver.journal.index_history(ledger) => result,
+            result = repeat_reads => result,
+        }
+    }
+
+    /// Stores the expiries that the journal lacks or has estimated wrongly, so that a restart changes none.
+    async fn store_expiries(&self, clock: LedgerClock) -> Result<()> {
+        let starts = self.lock_queue().list_expiry_starts();
+        let compute = |(Candidate { sequence, payment, .. }, start): &(Candidate, ExpiryStart)| {
+            let time_ms = payment.compute_expiry_ms(clock.convert_instant(start.instant), self.validity_ms);
+            let is_stored =
+                start.stored_ms.is_some_and(|stored_ms| stored_ms.abs_diff(time_ms) <= EXPIRY_TOLERANCE_MS);
+            (!is_stored).then_some((*sequence, time_ms))
+        };
+        let expiries_ms = Vec::from_iter(starts.iter().filter_map(compute));
+        if !expiries_ms.is_empty() {
+            self.driver.journal.store_expiries(expiries_ms).await?;
+        }
+        starts.iter().for_each(|(candidate, _)| self.lock_queue().remove_expiry_start(candidate.sequence));
+        Ok(())
+    }
+
+    /// Returns the ledger time of the round. `recorded_view` saves most rounds a call of the journal.
+    async fn run_round(self: &Arc<Self>, recorded_view: &mut Option<LedgerView>) -> Result<u64> {
+        // The read is fresh only for the payments that were accepted before it.
+        let start = Instant::now();
+        let LedgerRead { ledger, clock, payment_key, view, .. } = self.reader.read_ledger().await?;
+        if *recorded_view != Some(view) {
+            self.driver.journal.record_view(view).await?;
+            *recorded_view = Some(view);
+        }
+        if let Ok(clock) = clock {
+            self.store_expiries(clock).await?;
+        }
+        self.index_history(ledger).await?;
+        clock?;
+        let payment_key = payment_key.filter(|_| !self.reader.is_fenced()).context(FENCE_CAUSE)?;
+        if matches!(*payment_key, KeyHandle::External(_)) {
+            // The HSM logs its own failure, and the previous key stays in use.
+            let _ = self.withdrawal_keys.renew_key(&payment_key, Date::from_unix_ms(ledger.time_ms)).await;
+        }
+        let candidates = {
+            let mut queue = self.lock_queue();
+            queue.update_barriers(ledger.time_ms);
+            queue.list_candidates(ledger.time_ms, start)
+        };
+        self.start_attempts(&candidates, ledger, &payment_key).await?;
+        self.lock_queue().set_round_failure(None);
+        self.has_completed_round.send_replace(true);
+        Ok(ledger.time_ms)
+    }
+
+    /// Checks the candidates and carries out their verdicts. An HSM signs one at a time, in their order,
+    /// and those for which the round has no time wait for the next.
+    async fn start_attempts(
+        self: &Arc<Self>,
+        candidates: &[Candidate],
+        ledger: LedgerCommitment,
+        payment_key: &Arc<KeyHandle>,
+    ) -> Result<()> {
+        let (is_external, start) = (matches!(**payment_key, KeyHandle::External(_)), Instant::now());
+        // The first call connects to an HSM, so that it is ready for the first payment.
+        let (mut has_key, mut needs_key) = (payment_key.is_available(), false);
+        for chunk in candidates.chunks(if is_external { HSM_CHECK_COUNT } else { usize::MAX }) {
+            has_key &= payment_key.is_available();
+            let start_check = |candidate: &Candidate| {
+                let (payment, sequence) = (Arc::clone(&candidate.payment), Some(candidate.sequence));
+                let expires_at_ms = payment.compute_expiry_ms(ledger.time_ms, self.validity_ms);
+                // An HSM can fail, so the journal records its signature only once there is one.
+                let has_key = !is_external && !self.lock_queue().is_behind_barrier(candidate);
+                let attempt = Attempt { payment, sequence, ledger, expires_at_ms, has_key };
+                (self.driver.journal.check_payment(attempt.clone()), attempt)
+            };
+            for ((check, mut attempt), candidate) in
+                std::iter::zip(Vec::from_iter(chunk.iter().map(start_check)), chunk)
+            {
+                let (verdict, mut conditions, sequence) =
+                    (check.await?, ChainConditions::default(), candidate.sequence);
+                let is_behind_barrier = self.lock_queue().is_behind_barrier(candidate);
+                match (&verdict, find_hold(&attempt, &verdict, is_behind_barrier)) {
+                    (_, Some((hold, cause))) => {
+                        self.lock_queue().hold_payment(candidate, hold, cause);
+                        continue;
+                    }
+                    (Verdict::Wait(Delay::Withdrawn), _) => {
+                        self.finish_scanned_withdrawals().await?;
+                        continue;
+                    }
+                    // It was sent again during this round, which may already have held one that was sent before it.
+                    (Verdict::Sign { .. } | Verdict::Wait(Delay::NoKey { .. }), _)
+                        if candidate.is_suspended =>
+                    {
+                        continue;
+                    }
+                    (Verdict::Wait(Delay::NoKey { .. }), _) if !has_key => {
+                        needs_key = true;
+                        continue;
+                    }
+                    (&Verdict::Wait(Delay::BehindResumed { blocker }), _) => {
+                        self.lock_queue().end_suspension(blocker);
+                        continue;
+                    }
+                    // Another client has paid it, so it is a retry, which is free.
+                    (Verdict::Retry { .. }, _)
+                        if !candidate.may_be_signed
+                            && attempt.payment.origin.as_ref().is_some_and(|origin| origin.is_charged) =>
+                    {
+                        attempt.payment =
+                            self.driver.journal.remove_charge(sequence, attempt.payment).await?;
+                        self.lock_queue().start_resolution(sequence);
+                    }
+                    (Verdict::Sign { .. } | Verdict::Wait(Delay::NoKey { .. }), _) => {
+                        let Some(own) = self.lock_queue().start_submission(sequence) else { continue };
+                        conditions = own;
+                    }
+                    (Verdict::Refuse(_), _) => self.lock_queue().start_refusal(sequence),
+                    _ => self.lock_queue().start_resolution(sequence),
+                }
+                let (turn_end_sender, turn_end) = oneshot::channel();
+                let is_awaited = matches!(verdict, Verdict::Wait(Delay::NoKey { .. }));
+                let turn = SigningTurn { payment_key: Arc::clone(payment_key), _end: turn_end_sender };
+                let (submitter, counts) = (Arc::clone(self), (sequence, candidate.failure_count));
+                tokio::spawn(async move {
+                    match submitter.run_attempt(&attempt, verdict, turn, conditions, counts).await {
+                        Some(result) => submitter.finish_payment(sequence, &attempt.payment, result),
+                        None => submitter.update_queue(|queue| queue.repeat_attempt(sequence)),
+                    }
+                });
+                if is_awaited {
+                    let _ = turn_end.await;
+                }
+            }
+            if has_key && start.elapsed() > HSM_ROUND_DURATION {
+                break;
+            }
+        }
+        ensure!(!needs_key, "the payment key cannot sign, because its HSM is unavailable");
+        Ok(())
+    }
+
+    /// Returns `None` to give the payment to the next round.
+    async fn run_attempt(
+        &self,
+        attempt: &Attempt,
+        verdict: Verdict,
+        turn: SigningTurn,
+        ChainConditions { predecessor, link, abort_signal }: ChainConditions,
+        (sequence, failure_count): (u64, u32),
+    ) -> Option<PaymentResult> {
+        let (predecessor, predecessor_progress) = predecessor.unzip();
+        let sign = |batch| turn.sign_batch(Batch { predecessor, chain_link: link, ..batch });
+        let send = |signed| async move {
+            tokio::select! {
+                biased;
+                result = self.client.submit_batch(&signed) => Ok(result?),
+                Some(()) = async { abort_signal?.await.ok() } => Err(AbortError.into()),
+            }
+        };
+        let error = match self.driver.complete_attempt(attempt, verdict, sign, send, self).await {
+            Ok(result) => return result,
+            Err(error) => error,
+        };
+        let (failure, delay) = if error.is::<AbortError>() {
+            return None;
+        } else if is_stale_check(&error) {
+            (Failure::StaleCheck, STALE_RETRY_DELAY)
+        } else {
+            let delay = MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)));
+            let code = error.downcast_ref().and_then(ClientError::get_code).unwrap_or(ErrorCode::Unavailable);
+            (Failure::Other { reason: format!("{error:#}"), code }, delay)
+        };
+        let abort_signal = self.lock_queue().start_backoff(sequence, &failure)?;
+        if let Failure::Other { reason, .. } = failure {
+            tracing::warn!(batch_id = ?attempt.payment.batch.batch_id, ?reason, "the payment is still pending");
+        }
+        tokio::select! {
+            () = sleep(delay) => {}
+            _ = abort_signal => {}
+            // Nodes may have had no room for a batch that waits, and later payments wait for this one.
+            Some(_) = async { Some(predecessor_progress?.wait_for(Progress::is_finished).await.is_ok()) } => {}
+        }
+        None
+    }
+}
+
+/// One use of the payment key. Dropping it tells the round that the key is free.
+struct SigningTurn {
+    payment_key: Arc<KeyHandle>,
+    _end: oneshot::Sender<()>,
+}
+
+impl SigningTurn {
+    /// An HSM can block for seconds, which must not stall the runtime's threads.
+    async fn sign_batch(self, batch: Batch) -> Result<SignedBatch> {
+        Ok(match &*self.payment_key {
+            KeyHandle::Memory(key) => batch.sign(key),
+            KeyHandle::External(_) => {
+                let payment_key = Arc::clone(&self.payment_key);
+                tokio::task::spawn_blocking(move || batch.try_sign(&payment_key)).await??
+            }
+        })
+    }
+}
