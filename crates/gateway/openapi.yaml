@@ -244,6 +244,7 @@ paths:
           description: See docs/payment-files.md
           headers:
             Meridel-Statement-Final: { description: False while the period is open, schema: { type: boolean } }
+            Meridel-Statement-Replacement: { description: True if a reset of ledger time has reopened the period, schema: { type: boolean } }
           content:
             application/xml: { schema: { type: string } }
             text/csv: { schema: { type: string } }

@@ -19,6 +19,9 @@ The refusal is `outside_date_window`, since released clients cannot decode a new
 Its key uses the hash that journals have always stored for a withdrawal. So a conversion publishes the earlier withdrawals again, unless every copy's window has ended; with a key over the whole batch,
 those whose report was already deleted could not have been. The gateway no longer derives ids from content, or looks up whether one is taken.
 
+A model tester of this fix paid two more copies. One had the other value of `atomic`, which the hash covers, so a cancellation now names both. The other was withdrawn under 0.4.0 after the backup
+that the new release restored, so no conversion saw it. A scan now marks each withdrawal whose entry has no cancellation.
+
 **Tests.** `withdrawal_stops_a_library_copy_but_no_correction` covers holds of 1, 7 and 366 days, three spellings and other dates, and `conversion_cancels_the_copies_of_withdrawals_of_0_4_0` the conversion.
 `withdrawn_batch_that_another_client_pays_is_reported_as_settled` gives its copy a history check, which the rule lets through.
 

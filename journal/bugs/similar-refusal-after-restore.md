@@ -25,6 +25,9 @@ a file that other options refuse, and a refusal that is stored in the backup. A 
 | Exempt a bank's first journal, as before | The history cannot show a first payment that the nodes only hold, so that payment could still be refused and settle. Removed. |
 | Exempt a message of which no lost copy can settle | Chosen: an entry has its id or a UETR, it is withdrawn, its date or deadline has passed, or its value date is today in no zone. Counting a deadline in every zone too left each late message of a new journal pending in a halt, so that assumes an unchanged zone. The usual retries and duplicates then need no entry, also in a halt. |
 
+A model tester of this fix found the one refusal that it missed: `meridel submit` turned an early payment into DT04 after the revocation step. It now does so before
+(`new_journal_refuses_no_early_file_that_another_time_zone_makes_due`).
+
 The revocation names the ledger of the process's first read, not the current one, so it leaves most of the gateway's own batches in flight valid.
 
 **Tests.** `new_journal_revokes_lost_signatures_before_any_kind_of_refusal`, `new_journal_refuses_no_retry_in_a_halt_that_keeps_its_signature` and

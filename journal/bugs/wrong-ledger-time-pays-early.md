@@ -17,6 +17,9 @@ That removed the hold for a closed date window, the request for a node's clock, 
 A gateway whose clock is ahead too stores an expiry by the wrong time, and a second tester saw such a payment settle two days after it should have expired.
 Each check now lowers the stored expiry to `expires_in_s` from that check: `reset_of_ledger_time_extends_no_expiry`.
 
+At first no expiry was stored while time was ahead, so a restart renewed it. It is now stored by ledger time as an upper bound, and replaced once the times agree. By the local clock,
+a clock that is behind would have expired payments. Test: `restart_keeps_the_expiry_of_a_payment_from_while_ledger_time_seemed_ahead`.
+
 **Cost.** A gateway whose own clock is over 130 s behind cannot tell the two cases apart, and waits. `MeridelGatewayLedgerTimeAhead` reports both. A payment can still settle 130 s early by the local clock.
 If the local clock is ahead together with the voters', nothing shows the error.
 

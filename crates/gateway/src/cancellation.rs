@@ -31,9 +31,17 @@ impl RecordSender for Client {
     }
 }
 
+/// Names `batch` with either value of `atomic`, which a library's copy may leave at its default.
+pub(crate) fn list_cancelled_batches(
+    batch: &Batch,
+    convert: fn(&Batch) -> CancelledBatch,
+) -> Vec<CancelledBatch> {
+    vec![convert(batch), convert(&Batch { atomic: !batch.atomic, ..batch.clone() })]
+}
+
 pub(crate) struct Record {
     pub withdrawal: Withdrawal,
-    pub cancelled_batch: Option<CancelledBatch>,
+    pub cancelled_batches: Vec<CancelledBatch>,
     /// An earlier expiry than the end of its date window.
     pub expires_at_ms: Option<u64>,
 }
@@ -41,12 +49,12 @@ pub(crate) struct Record {
 impl Record {
     /// The id covers every field but the delegation, so a repetition on the same day gets the first receipt.
     fn into_batch(self, client: &Client, date: Date) -> Batch {
-        let Self { withdrawal, cancelled_batch, expires_at_ms } = self;
+        let Self { withdrawal, cancelled_batches, expires_at_ms } = self;
         let batch = client.build_batch("", date, false, Vec::new());
         let expires_at_ms = expires_at_ms.unwrap_or(u64::MAX).min(batch.get_window_ms().end);
         // Only a payment with a mistyped date, which no check has refused yet, exceeds the ledger's limit.
         let max_date = Date(date.0.saturating_add(MAX_CANCELLATION_DAYS));
-        let Some(cancelled_batch) = cancelled_batch.filter(|batch| batch.last_date <= max_date) else {
+        if cancelled_batches.iter().all(|batch| batch.last_date > max_date) {
             let digest = Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date));
             return Batch {
                 batch_id: format_withdrawal_id(digest),
@@ -54,8 +62,8 @@ impl Record {
                 expires_at_ms,
                 ..batch
             };
-        };
-        let cancellation = Cancellation { batches: vec![cancelled_batch] };
+        }
+        let cancellation = Cancellation { batches: cancelled_batches };
         Batch::build_cancellation(
             batch.chain_id,
             batch.debtor,
@@ -100,19 +108,23 @@ impl Driver {
         sender: &impl RecordSender,
     ) -> Result<()> {
         let find_record = || self.journal.find_missing_record(Arc::clone(payment), is_late, Some(time_ms));
-        let Some(MissingRecord { needs_revocation, cancelled_batch }) = find_record().await? else {
+        let Some(MissingRecord { needs_revocation, needs_cancellation }) = find_record().await? else {
             return Ok(());
         };
         let min_ledger_size = if needs_revocation { self.compute_revoking_size()? } else { 0 };
         let withdrawal = Withdrawal { min_ledger_size, message: Vec::new(), delegation: None };
-        let cause = match cancelled_batch {
-            Some(_) => "the date window has ended, and the ledger has not recorded the refusal yet",
-            None => {
+        let cause = match needs_cancellation {
+            true => "the date window has ended, and the ledger has not recorded the refusal yet",
+            false => {
                 "the journal is new or restored, so it refuses nothing until the ledger has revoked the \
                  signatures of an earlier one"
             }
         };
-        let record = Record { withdrawal, cancelled_batch, expires_at_ms: None };
+        let cancelled_batches = match needs_cancellation {
+            true => list_cancelled_batches(&payment.batch, CancelledBatch::from_late_refusal),
+            false => Vec::new(),
+        };
+        let record = Record { withdrawal, cancelled_batches, expires_at_ms: None };
         self.publish_record(record, time_ms, sender).await.context(cause)?;
         ensure!(find_record().await?.is_none(), "{cause}: the record had no effect");
         Ok(())

@@ -155,6 +155,11 @@ impl Driver {
                     .await?;
             }
         }
+        // Only the gateway can hold a payment.
+        if let (Verdict::Wait(Delay::Early(rejection)), None) = (&verdict, sequence) {
+            let message = format!("{rejection}; submit it then, or send it to the gateway, which holds it");
+            verdict = Verdict::Refuse(Refusal::from_rejection(rejection.reason.with(message)));
+        }
         if let Verdict::Refuse(refusal) = verdict {
             verdict = self.confirm_refusal(payment, refusal, *ledger, record_sender).await?;
         }
@@ -190,11 +195,6 @@ impl Driver {
                 PaymentResult::Ordered(self.client.get_committed_receipt(position).await?)
             }
             Verdict::Refuse(refusal) => PaymentResult::Refused(refusal),
-            Verdict::Wait(Delay::Early(rejection)) => {
-                let message =
-                    format!("{rejection}; submit it then, or send it to the gateway, which holds it");
-                PaymentResult::Refused(Refusal::from_rejection(rejection.reason.with(message)))
-            }
             Verdict::Wait(Delay::Behind { cause, .. }) => bail!(cause),
             Verdict::Wait(Delay::WithdrawalRequested) => {
                 bail!(
@@ -203,7 +203,11 @@ impl Driver {
                 )
             }
             Verdict::Wait(
-                Delay::Withdrawn | Delay::Suspended | Delay::NoKey { .. } | Delay::BehindResumed { .. },
+                Delay::Early(_)
+                | Delay::Withdrawn
+                | Delay::Suspended
+                | Delay::NoKey { .. }
+                | Delay::BehindResumed { .. },
             ) => return Ok(None),
         };
         self.journal.record_result(*sequence, Arc::clone(payment), result.clone(), ledger.time_ms).await?;

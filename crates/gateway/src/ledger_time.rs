@@ -29,14 +29,20 @@ pub(crate) fn check_ledger_time(ledger_time_ms: u64) -> Result<(), TimeAheadErro
     if compute_lead_ms(ledger_time_ms) > MAX_LEAD_MS { Err(TimeAheadError) } else { Ok(()) }
 }
 
-/// A verified ledger time that was not ahead of the local clock, and when it arrived.
+/// A verified ledger time, and when it arrived.
 #[derive(Clone, Copy)]
 pub(crate) struct LedgerClock {
     pub time_ms: u64,
     instant: Instant,
+    /// `time_ms` minus the local time at `instant`.
+    lead_ms: i64,
 }
 
 impl LedgerClock {
+    pub fn is_ahead(&self) -> bool {
+        self.lead_ms > MAX_LEAD_MS
+    }
+
     /// Uses only a difference of the monotonic clock, so the local date has no effect.
     pub fn convert_instant(&self, instant: Instant) -> u64 {
         let [later_ms, earlier_ms] =
@@ -46,27 +52,24 @@ impl LedgerClock {
 }
 
 #[derive(Clone, Copy)]
-struct LastRead {
-    arrival: Instant,
-    lead_ms: i64,
-    /// From the last read that passed [`check_ledger_time`].
-    clock: Option<LedgerClock>,
+struct Reads {
+    last: LedgerClock,
+    /// The last one that was not ahead.
+    confirmed: Option<LedgerClock>,
 }
 
-/// The ledger time of a gateway's reads. A time that is ahead reaches only the metrics, so it sets no expiry,
-/// starts no token's day and deletes nothing.
+/// The ledger time of a gateway's reads. A time that is ahead starts no token's day and deletes nothing.
 #[derive(Default)]
-pub(crate) struct LedgerTime(watch::Sender<Option<LastRead>>);
+pub(crate) struct LedgerTime(watch::Sender<Option<Reads>>);
 
 impl LedgerTime {
-    pub fn record_read(&self, time_ms: u64, arrival: Instant) -> Result<LedgerClock, TimeAheadError> {
-        let lead_ms = compute_lead_ms(time_ms);
-        let result = check_ledger_time(time_ms).map(|()| LedgerClock { time_ms, instant: arrival });
-        self.0.send_modify(|last| {
-            let clock = result.ok().or(last.and_then(|last| last.clock));
-            *last = Some(LastRead { arrival, lead_ms, clock });
+    pub fn record_read(&self, time_ms: u64, arrival: Instant) -> LedgerClock {
+        let last = LedgerClock { time_ms, instant: arrival, lead_ms: compute_lead_ms(time_ms) };
+        self.0.send_modify(|reads| {
+            let confirmed = (!last.is_ahead()).then_some(last).or(reads.and_then(|reads| reads.confirmed));
+            *reads = Some(Reads { last, confirmed });
         });
-        result
+        last
     }
 
     pub async fn wait_for_read(&self) {
@@ -75,31 +78,38 @@ impl LedgerTime {
 
     /// Returns the last ledger time that was not ahead.
     pub fn get_last_time_ms(&self) -> Option<u64> {
-        Some(self.0.borrow().as_ref()?.clock?.time_ms)
+        Some(self.0.borrow().as_ref()?.confirmed?.time_ms)
     }
 
     /// Waits until [`Self::get_last_time_ms`] has a value.
     pub async fn wait_for_time_ms(&self) -> u64 {
-        let _ = self.0.subscribe().wait_for(|last| last.is_some_and(|last| last.clock.is_some())).await;
+        let _ =
+            self.0.subscribe().wait_for(|reads| reads.is_some_and(|reads| reads.confirmed.is_some())).await;
         self.get_last_time_ms().expect("a clock is never removed")
     }
 
     /// Extrapolates [`Self::get_last_time_ms`].
     pub fn estimate_time_ms(&self) -> Option<u64> {
-        Some(self.0.borrow().as_ref()?.clock?.convert_instant(Instant::now()))
+        Some(self.0.borrow().as_ref()?.confirmed?.convert_instant(Instant::now()))
+    }
+
+    /// Like [`Self::estimate_time_ms`], but falls back on a time that is ahead. Whichever clock is wrong, the
+    /// correct time is not later than that.
+    pub fn estimate_max_time_ms(&self) -> Option<u64> {
+        self.0.borrow().map(|reads| reads.confirmed.unwrap_or(reads.last).convert_instant(Instant::now()))
     }
 
     pub fn get_read_age(&self) -> Option<Duration> {
-        self.0.borrow().map(|last| last.arrival.elapsed())
+        self.0.borrow().map(|reads| reads.last.instant.elapsed())
     }
 
     pub fn is_ahead(&self) -> bool {
-        self.get_lead_ms() > Some(MAX_LEAD_MS)
+        self.0.borrow().is_some_and(|reads| reads.last.is_ahead())
     }
 
     /// Returns the time of the last read minus the local time at its arrival.
     pub fn get_lead_ms(&self) -> Option<i64> {
-        self.0.borrow().map(|last| last.lead_ms)
+        self.0.borrow().map(|reads| reads.last.lead_ms)
     }
 }
 
@@ -120,7 +130,11 @@ mod tests {
             (now_ms + 600_000, false),
             (u64::MAX, false),
         ] {
-            assert_eq!(ledger_time.record_read(time_ms, Instant::now()).is_ok(), is_accepted, "{time_ms}");
+            assert_eq!(
+                ledger_time.record_read(time_ms, Instant::now()).is_ahead(),
+                !is_accepted,
+                "{time_ms}"
+            );
             expected_ms = is_accepted.then_some(time_ms).or(expected_ms);
             assert_eq!(ledger_time.get_last_time_ms(), expected_ms);
             assert_eq!(ledger_time.is_ahead(), !is_accepted);

@@ -414,6 +414,10 @@ impl Queue {
             .collect()
     }
 
+    pub fn record_expiry_estimate(&mut self, sequence: u64, stored_ms: u64) {
+        self.expiry_starts.entry(sequence).and_modify(|start| start.stored_ms = Some(stored_ms));
+    }
+
     pub fn remove_expiry_start(&mut self, sequence: u64) {
         self.expiry_starts.remove(&sequence);
     }

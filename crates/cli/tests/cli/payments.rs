@@ -149,12 +149,13 @@ fn submit_pays_a_batch_id_once_and_only_on_its_value_date() {
     let early =
         workspace.run_failing(&submit("client", "b.csv", "dated", date), "the gateway, which holds it");
     assert_eq!((early.exit_code, &early.json["error"]["code"]), (1, &json!("future_settlement_date")));
-    assert_eq!(workspace.run_json(&submit("client-kiribati", "b.csv", "dated", date))["position"], 2);
+    // That refusal was the journal's first, and has revoked earlier signatures at position 2.
+    assert_eq!(workspace.run_json(&submit("client-kiribati", "b.csv", "dated", date))["position"], 3);
 
     let date = start_at_noon(9);
     workspace.write_file("c.csv", "creditor,currency,amount\nB002ZZT0,EUR,3.00\n");
     for config in ["client", "stateless"] {
-        for (position, file, batch_id) in [(0, file, "first"), (1, file, "09408"), (2, "b.csv", "dated")] {
+        for (position, file, batch_id) in [(0, file, "first"), (1, file, "09408"), (3, "b.csv", "dated")] {
             let config = &format!("{config}{}", if batch_id == "dated" { "-kiribati" } else { "" });
             let command = submit(config, file, batch_id, date) + " --pacs002 report.xml";
             assert_eq!(workspace.run_failing(&command, "already used").exit_code, 3);

@@ -158,6 +158,7 @@ pub(super) async fn get_statement(
         (CONTENT_TYPE, content_type.to_owned()),
         (CONTENT_LENGTH, length.to_string()),
         (HeaderName::from_static("meridel-statement-final"), statement.is_final.to_string()),
+        (HeaderName::from_static("meridel-statement-replacement"), statement.is_replacement.to_string()),
     ];
     let reader = InspectReader::new(tokio::fs::File::from_std(file), move |_| {
         let _permit = &permit;

@@ -26,7 +26,7 @@ pub(crate) struct MissingRecord {
     /// Revokes the signatures of a replaced journal.
     pub needs_revocation: bool,
     /// Stops a library's copy, for which a reset of ledger time would reopen the date window.
-    pub cancelled_batch: Option<CancelledBatch>,
+    pub needs_cancellation: bool,
 }
 
 impl Journal {
@@ -38,15 +38,11 @@ impl Journal {
         time_ms: Option<u64>,
     ) -> Result<Option<MissingRecord>, Error> {
         let find = move |records: Records| {
-            let mut record = MissingRecord {
+            let build_key = || build_cancellation_key(&CancelledBatch::from_late_refusal(&payment.batch));
+            let record = MissingRecord {
                 needs_revocation: may_have_lost_signature(records, &payment, time_ms)?,
-                cancelled_batch: is_late.then(|| CancelledBatch::from_late_refusal(&payment.batch)),
+                needs_cancellation: is_late && records.find_value::<()>(&build_key())?.is_none(),
             };
-            if let Some(cancelled_batch) = &record.cancelled_batch
-                && records.find_value::<()>(&build_cancellation_key(cancelled_batch))?.is_some()
-            {
-                record.cancelled_batch = None;
-            }
             Ok((record != MissingRecord::default()).then_some(record))
         };
         self.database.run_operation(find).await

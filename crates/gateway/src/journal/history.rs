@@ -22,7 +22,7 @@ use super::{
         PRUNED_PER_OPERATION, RETENTION_MS, delete_delayed_records, delete_records, schedule_deletion,
     },
     timing::MAX_HOLD_DAYS,
-    withdrawals::{insert_withdrawal, record_published_withdrawal},
+    withdrawals::{index_withdrawal, record_published_withdrawal},
 };
 use crate::{
     classification::{Identifier, KnownBatch, KnownTransfer, Status},
@@ -243,8 +243,9 @@ impl Journal {
         while let Some(entries) = self.read_own_entries(&mut reader).await? {
             let scanned = (start, reader.get_position());
             let insert = move |records: Records| {
-                for withdrawal in entries.iter().filter_map(|(_, entry)| find_withdrawal(entry)) {
-                    insert_withdrawal(records, &withdrawal.message)?;
+                for (_, entry) in &entries {
+                    let Some(withdrawal) = find_withdrawal(entry) else { continue };
+                    index_withdrawal(records, &withdrawal.message, entry)?;
                 }
                 records.put_value(&Table::WithdrawalScan.build_key(&[]), &scanned)
             };
@@ -378,11 +379,6 @@ fn compute_entry_time_ms(entry: &Entry) -> u64 {
     }
 }
 
-/// Returns the ledger time of the last scan.
-pub(super) fn find_scan_time_ms(records: Records) -> Result<Option<u64>> {
-    Ok(find_cursor(records)?.map(|cursor| cursor.ledger_time_ms))
-}
-
 fn find_cursor(records: Records) -> Result<Option<Cursor>> {
     records.find_value(&Table::Cursor.build_key(&[]))
 }
@@ -411,7 +407,7 @@ pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Re
     records.put_value(&entry_key, &compute_entry_time_ms(entry))?;
     if let Some(withdrawal) = find_withdrawal(entry) {
         let min_ledger_size = withdrawal.min_ledger_size.min(position + 1);
-        record_published_withdrawal(records, &withdrawal.message, min_ledger_size, entry.time_ms)?;
+        record_published_withdrawal(records, &withdrawal.message, min_ledger_size, entry)?;
     }
     let signed_hash = compute_signed_hash(batch);
     // Any other copy now only gets this entry's receipt.

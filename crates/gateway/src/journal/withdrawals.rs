@@ -6,15 +6,12 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_iso20022::generate_batch_id;
-use meridel_types::{
-    BankId, CancellationKey, CancelledBatch, DUPLICATE_WINDOW_MS, Error, Hash, decode, encode,
-};
+use meridel_types::{BankId, CancellationKey, CancelledBatch, Entry, Error, Hash, decode, encode};
 
 use super::{
     Journal, StoredPayment,
     cancellations::{CancellationRequest, store_request},
     claims::{find_signature, remove_revoked_signature},
-    history::find_scan_time_ms,
     keys::{Table, get_final_number},
     known::{KnownReader, is_retry},
     payments::{find_payment, list_payments, record_result},
@@ -119,11 +116,11 @@ impl Journal {
 
     /// Call it once the cancellation of a message from [`Self::list_unpublished_withdrawals`] is ordered.
     pub(crate) async fn mark_published(&self, message: &WithdrawnMessage) -> Result<(), Error> {
-        let key = Table::UnpublishedWithdrawals.build_key(&[&compute_message_hash(&encode(message)).0]);
+        let key = build_unpublished_key(&encode(message));
         self.database.run_operation(move |records| records.remove_key(&key)).await
     }
 
-    /// Returns some withdrawals of a converted journal for which the ledger has no cancellation.
+    /// Returns some withdrawals of earlier releases for which the ledger has no cancellation.
     pub(crate) async fn list_unpublished_withdrawals(&self) -> Result<Vec<WithdrawnMessage>, Error> {
         let list = |records: Records| {
             let table = Table::UnpublishedWithdrawals as u8;
@@ -194,8 +191,23 @@ fn is_revocable(records: Records, stored: &StoredPayment, reader: &mut KnownRead
         && reader.find_ordered_copy(&stored.payment.compute_identity())?.is_none())
 }
 
+fn build_unpublished_key(message: &[u8]) -> Vec<u8> {
+    Table::UnpublishedWithdrawals.build_key(&[&compute_message_hash(message).0])
+}
+
 fn mark_unpublished(records: Records, message: &[u8]) -> Result<()> {
-    records.put_value(&Table::UnpublishedWithdrawals.build_key(&[&compute_message_hash(message).0]), &message)
+    records.put_value(&build_unpublished_key(message), &message)
+}
+
+/// Like [`insert_withdrawal`], for the `message` of `entry`. An entry of 0.4.0 has no cancellation, so the
+/// gateway publishes its withdrawal again, unless a later entry has done that.
+pub(super) fn index_withdrawal(records: Records, message: &[u8], entry: &Entry) -> Result<Option<String>> {
+    let Some(batch_id) = insert_withdrawal(records, message)? else { return Ok(None) };
+    match entry.find_cancellation() {
+        Some(_) => records.remove_key(&build_unpublished_key(message))?,
+        None => mark_unpublished(records, message)?,
+    }
+    Ok(Some(batch_id))
 }
 
 /// Converts a withdrawal of a release before 0.4.0, which only its journal knows.
@@ -205,20 +217,14 @@ pub(super) fn record_unpublished_withdrawal(records: Records, payment: &Payment)
     mark_unpublished(records, &message)
 }
 
-/// Converts the withdrawals of 0.4.0, whose entries stop a library's copy for a week at most. Those of which
-/// a copy can still be ordered are published again.
+/// Converts the withdrawals of 0.4.0, whose entries stop a library's copy for a week at most.
 pub(super) fn mark_uncancelled_withdrawals(records: Records) -> Result<()> {
-    let time_ms = find_scan_time_ms(records)?.unwrap_or(0);
-    for (_, message) in records.list_prefix::<WithdrawnMessage>(&Table::Withdrawals.build_key(&[]))? {
-        if time_ms < message.content.0.window_end_ms + DUPLICATE_WINDOW_MS {
-            mark_unpublished(records, &encode(&message))?;
-        }
-    }
-    Ok(())
+    let messages = records.list_prefix::<WithdrawnMessage>(&Table::Withdrawals.build_key(&[]))?;
+    messages.iter().try_for_each(|(_, message)| mark_unpublished(records, &encode(message)))
 }
 
 /// Returns the withdrawn batch id, or `None` for a `message` that no gateway has encoded.
-pub(super) fn insert_withdrawal(records: Records, message: &[u8]) -> Result<Option<String>> {
+fn insert_withdrawal(records: Records, message: &[u8]) -> Result<Option<String>> {
     let Ok(WithdrawnMessage { batch_id, content }) = decode(message) else { return Ok(None) };
     let key = Table::WithdrawnTransfers.build_key(&[&content.0.transfers_hash.0, batch_id.as_bytes()]);
     records.put_value(&key, &batch_id)?;
@@ -226,16 +232,17 @@ pub(super) fn insert_withdrawal(records: Records, message: &[u8]) -> Result<Opti
     records.put_value(&key, &(&batch_id, content)).map(|()| Some(batch_id))
 }
 
-/// Applies the bank's entry with `message`, whose time is `time_ms`. The entries before it must be indexed.
+/// Applies the bank's `entry` with `message`. The entries before it must be indexed.
 pub(super) fn record_published_withdrawal(
     records: Records,
     message: &[u8],
     min_ledger_size: u64,
-    time_ms: u64,
+    entry: &Entry,
 ) -> Result<()> {
+    let time_ms = entry.time_ms;
     let min_check_size = read_min_check_size(records)?.max(min_ledger_size);
     records.put_value(&Table::MinCheckSize.build_key(&[]), &min_check_size)?;
-    let Some(batch_id) = insert_withdrawal(records, message)? else { return Ok(()) };
+    let Some(batch_id) = index_withdrawal(records, message, entry)? else { return Ok(()) };
     for StoredPayment { sequence, payment, result } in list_payments(records, &batch_id)? {
         if result.is_some() || !is_withdrawn(records, &payment.compute_identity())? {
             continue;

@@ -141,7 +141,7 @@ impl Submitter {
 
     /// Returns the expiry of a payment that is accepted now, unless no ledger time is known yet.
     pub fn estimate_expiry_ms(&self, payment: &Payment) -> Option<u64> {
-        Some(payment.compute_expiry_ms(self.reader.get_time().estimate_time_ms()?, self.validity_ms))
+        Some(payment.compute_expiry_ms(self.reader.get_time().estimate_max_time_ms()?, self.validity_ms))
     }
 
     /// Ends a payment whose result is in the journal.

@@ -20,7 +20,7 @@ use tokio::{
 use crate::{
     driver::Driver,
     journal::LedgerView,
-    ledger_time::{LedgerClock, LedgerTime, TimeAheadError},
+    ledger_time::{LedgerClock, LedgerTime},
 };
 
 pub(crate) const FENCE_CAUSE: &str = "this gateway does not have the bank's current payment key; \
@@ -31,7 +31,7 @@ pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A fresh read of the ledger.
 pub(super) struct LedgerRead {
     pub ledger: LedgerCommitment,
-    pub clock: Result<LedgerClock, TimeAheadError>,
+    pub clock: LedgerClock,
     members: Arc<[MemberRecord]>,
     pub view: LedgerView,
     /// `None` if the gateway is fenced.

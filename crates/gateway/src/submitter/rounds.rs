@@ -16,7 +16,7 @@ use super::{FENCE_CAUSE, Submitter, reader::LedgerRead};
 use crate::{
     driver::is_stale_check,
     journal::{Attempt, Delay, LedgerView, Verdict},
-    ledger_time::LedgerClock,
+    ledger_time::{LedgerClock, TimeAheadError},
     result::PaymentResult,
     scheduler::{Candidate, ChainConditions, ExpiryStart, Failure, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
 };
@@ -119,8 +119,10 @@ impl Submitter {
     }
 
     /// Stores the expiries that the journal lacks or has estimated wrongly, so that a restart changes none.
+    /// A `clock` that is ahead gives only upper bounds, which the first correct one replaces.
     async fn store_expiries(&self, clock: LedgerClock) -> Result<()> {
-        let starts = self.lock_queue().list_expiry_starts();
+        let mut starts = self.lock_queue().list_expiry_starts();
+        starts.retain(|(_, start)| !clock.is_ahead() || start.stored_ms.is_none());
         let compute = |(Candidate { sequence, payment, .. }, start): &(Candidate, ExpiryStart)| {
             let time_ms = payment.compute_expiry_ms(clock.convert_instant(start.instant), self.validity_ms);
             let is_stored =
@@ -129,9 +131,15 @@ impl Submitter {
         };
         let expiries_ms = Vec::from_iter(starts.iter().filter_map(compute));
         if !expiries_ms.is_empty() {
-            self.driver.journal.store_expiries(expiries_ms).await?;
+            self.driver.journal.store_expiries(expiries_ms.clone()).await?;
         }
-        starts.iter().for_each(|(candidate, _)| self.lock_queue().remove_expiry_start(candidate.sequence));
+        let mut queue = self.lock_queue();
+        match clock.is_ahead() {
+            true => expiries_ms
+                .into_iter()
+                .for_each(|(sequence, time_ms)| queue.record_expiry_estimate(sequence, time_ms)),
+            false => starts.iter().for_each(|(candidate, _)| queue.remove_expiry_start(candidate.sequence)),
+        }
         Ok(())
     }
 
@@ -144,11 +152,9 @@ impl Submitter {
             self.driver.journal.record_view(view).await?;
             *recorded_view = Some(view);
         }
-        if let Ok(clock) = clock {
-            self.store_expiries(clock).await?;
-        }
+        self.store_expiries(clock).await?;
         self.index_history(ledger).await?;
-        clock?;
+        ensure!(!clock.is_ahead(), TimeAheadError);
         let payment_key = payment_key.filter(|_| !self.reader.is_fenced()).context(FENCE_CAUSE)?;
         if matches!(*payment_key, KeyHandle::External(_)) {
             // The HSM logs its own failure, and the previous key stays in use.

@@ -4,7 +4,10 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use meridel_types::{Batch, Date, Error, KeyHandle, LedgerCommitment, Receipt, SecretKey, encode};
+use meridel_types::{
+    Batch, CancelledBatch, DUPLICATE_WINDOW_MS, Date, Error, KeyHandle, LedgerCommitment, Receipt, SecretKey,
+    encode,
+};
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
@@ -16,7 +19,7 @@ use super::{
     withdrawal_key::WithdrawalKey,
 };
 use crate::{
-    cancellation::{Record, RecordSender},
+    cancellation::{Record, RecordSender, list_cancelled_batches},
     journal::{StoredPayment, Verdict, Withdrawal, WithdrawnMessage},
     message::Payment,
     result::{PaymentResult, Refusal},
@@ -115,7 +118,9 @@ impl Submitter {
             Withdrawal::Withdrawn(_) if self.has_unrevoked_signatures(ledger.time_ms).await? => u64::MAX,
             _ => return Ok(()),
         };
-        self.publish_withdrawal(&WithdrawnMessage::new(payment), due_ms, ledger.time_ms).await
+        let cancelled_batches = list_cancelled_batches(&payment.batch, CancelledBatch::from_withdrawal);
+        self.publish_withdrawal(&WithdrawnMessage::new(payment), cancelled_batches, due_ms, ledger.time_ms)
+            .await
     }
 
     /// Whether a batch from before this process can still settle without an entry in the index. It may be the
@@ -127,7 +132,13 @@ impl Submitter {
     }
 
     /// Returns once the history is indexed up to the entry with `message`. No journal signs the payment before `due_ms`.
-    async fn publish_withdrawal(&self, message: &WithdrawnMessage, due_ms: u64, time_ms: u64) -> Result<()> {
+    async fn publish_withdrawal(
+        &self,
+        message: &WithdrawnMessage,
+        cancelled_batches: Vec<CancelledBatch>,
+        due_ms: u64,
+        time_ms: u64,
+    ) -> Result<()> {
         // Revoking every signature makes the payments in flight start again, so that is left to a due payment.
         let (min_ledger_size, expires_at_ms) = if due_ms > time_ms + MIN_VALIDITY_MS {
             (self.driver.compute_revoking_size()?, Some(due_ms - 1))
@@ -144,7 +155,7 @@ impl Submitter {
                 message: encode(message),
                 delegation: None,
             },
-            cancelled_batch: Some(message.to_cancelled_batch(self.client.get_bank())),
+            cancelled_batches,
             expires_at_ms,
         };
         self.driver.publish_record(record, time_ms, self).await
@@ -193,8 +204,7 @@ impl Submitter {
     async fn complete_withdrawals(self: &Arc<Self>) -> Result<()> {
         self.finish_scanned_withdrawals().await?;
         let requests = self.lock_queue().list_withdrawal_requests();
-        let messages = self.driver.journal.list_unpublished_withdrawals().await?;
-        if requests.is_empty() && messages.is_empty() {
+        if requests.is_empty() && self.driver.journal.list_unpublished_withdrawals().await?.is_empty() {
             return Ok(());
         }
         let ledger = self.reader.scan_history().await?;
@@ -211,8 +221,13 @@ impl Submitter {
             tasks.join_all().await.into_iter().collect::<Result<()>>()?;
             self.finish_scanned_withdrawals().await?;
         }
-        for message in messages {
-            self.publish_withdrawal(&message, u64::MAX, ledger.time_ms).await?;
+        let confirmed_ms = self.reader.get_time().get_last_time_ms().unwrap_or(0);
+        for message in self.driver.journal.list_unpublished_withdrawals().await? {
+            let cancelled_batch = message.to_cancelled_batch(self.client.get_bank());
+            // Otherwise the date window of every copy has ended.
+            if confirmed_ms < cancelled_batch.last_date.get_start_ms() + DUPLICATE_WINDOW_MS {
+                self.publish_withdrawal(&message, vec![cancelled_batch], u64::MAX, ledger.time_ms).await?;
+            }
             self.driver.journal.mark_published(&message).await?;
         }
         Ok(())

@@ -421,3 +421,43 @@ fn change_of_the_time_zone_moves_no_value_date() {
         assert!(value_date.starts_with(&get_later_date(1).to_string()), "{zone}: {notification}");
     }
 }
+
+#[apply(register_test!)]
+fn restart_keeps_the_expiry_of_a_payment_from_while_ledger_time_seemed_ahead() {
+    let mut cluster = Cluster::start_at_noon();
+    let config = format!("{CONFIG}expires_in_s = 600");
+    cluster.shift_gateway_clock(-300);
+    // The first payment is accepted before any read, and the second after one.
+    cluster.devnet.stop_all().unwrap();
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(1, "")).status, 202);
+    cluster.start_nodes();
+    gateway.assert_waits_for_ledger_time("m1");
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(2, "")).status, 202);
+    drop(gateway);
+    cluster.advance_clock(2 * DAY_S);
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!([1, 2].map(|number| wait_for_code(&gateway, number)), ["TM01"; 2]);
+}
+
+#[apply(register_test!)]
+fn csv_statement_of_a_reopened_day_is_marked_as_a_replacement() {
+    let mut cluster = Cluster::start_at_noon();
+    let get_header = |gateway: &Caller| {
+        let request = gateway.agent.get(format!(
+            "{}/v1/statement?currency=EUR&from={}&format=csv",
+            gateway.url,
+            get_date()
+        ));
+        let response = request.header("authorization", format!("Bearer {READ_TOKEN}")).call().unwrap();
+        response.headers()["meridel-statement-replacement"].to_str().unwrap().to_owned()
+    };
+    cluster.advance_clock(DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(get_header(&gateway), "false");
+    cluster.advance_clock(-DAY_S);
+    cluster.reset_time(&gateway);
+    cluster.submit_batch(cluster.build_batch("after-the-reset", &[(0, 1)]));
+    cluster.advance_clock(DAY_S);
+    assert_eq!(get_header(&gateway), "true");
+}

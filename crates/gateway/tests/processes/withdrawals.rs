@@ -295,6 +295,7 @@ fn withdrawal_stops_a_library_copy_but_no_correction() {
             for (batch_id, offset) in std::iter::zip(["42", "042", "42.0"], date_offsets) {
                 let batch = Batch {
                     batch_id: batch_id.into(),
+                    atomic: batch_id == "042",
                     date: get_later_date(hold_days + offset),
                     ..copy.clone()
                 };
@@ -330,7 +331,9 @@ fn conversion_cancels_the_copies_of_withdrawals_of_0_4_0() {
     cluster.start_nodes();
     let withdrawal = entry.as_batch().unwrap().withdrawal.clone();
     cluster.submit_batch(Batch { withdrawal, ..cluster.build_batch("W/1", &[]) });
+    // A journal that finds the entry in the history publishes its cancellation.
     let gateway = cluster.start_gateway(0);
+    wait_until(|| cluster.get_ledger_size() == 2);
     assert_eq!(gateway.post_xml("", &build_dated("requested", 1, 1, 30)).status, 202);
     cluster.start_halt();
     assert_eq!(gateway.withdraw_payment("requested").status, 503);
@@ -341,6 +344,7 @@ fn conversion_cancels_the_copies_of_withdrawals_of_0_4_0() {
         .pragma_update(None, "user_version", 4)
         .unwrap();
 
+    // A conversion publishes every withdrawal that the journal has.
     let (ledger_size, gateway) = (cluster.get_ledger_size(), cluster.start_gateway(0));
     assert_eq!(wait_for_codes(&gateway, "requested"), "DS02");
     wait_until(|| cluster.get_ledger_size() == ledger_size + 2);

@@ -350,3 +350,17 @@ fn retry_without_allow_similar_keeps_the_declaration() {
     let report = get_report(&bank.start_gateway(0).unwrap().url, &held, 60);
     assert_eq!(report, Ok(vec![Answer::Settled { position: 1, transfer_index: 0 }]));
 }
+
+/// At noon UTC, the value date has begun in Auckland, where a replaced journal may have signed the payment.
+#[test]
+fn new_journal_refuses_no_early_file_that_another_time_zone_makes_due() {
+    let bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let submit_dated = |day_count: u16| {
+        let payment = Payment { value_date: Some(Date(bank.get_date().0 + day_count)), ..Payment::new(0) };
+        submit_message(&bank, &Message::new("rent", bank.get_date(), Format::Csv, vec![payment]))
+    };
+    pass_motion(&bank, "exclude");
+    assert_eq!([1, 2].map(submit_dated), [Answer::Pending, Answer::Rejected("DT04".into())]);
+    pass_motion(&bank, "withdraw-exclusion");
+    assert_eq!(submit_dated(1), Answer::Rejected("DT04".into()));
+}
