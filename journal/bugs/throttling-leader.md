@@ -12,4 +12,7 @@ or an overload: two tests of that failed, with waits of 8 and 17 s.
 **No small fix.** Any limit that applies only while blocks are small would pass the test, but the leader could evade it with an accomplice's batches, and would then look like a correct one with a busy member.
 A block does not name the origins of its batches, so a voter cannot check that they had equal turns. I made no second attempt.
 
+**One seed was too few.** The test stopped failing after unrelated changes, because seed 0 now replaces all three faulty leaders. The fault remains: on 8 of 12 seeds the last second's p99 is 0.7 to 1.4 s,
+against a limit of 0.5 s. Other intervals force it less often: 100 ms on 2 seeds, 250 ms on 1, and 400 ms on none. The test now requires the same limit of all 12 seeds.
+
 **Test.** `known_issue_a_leader_throttles_a_few_banks_without_lanes` is expected to fail. Once it passes, move its strategy to `strategies/`.

@@ -136,24 +136,28 @@ fn no_kept_strategy_does_lasting_damage_without_lanes() {
     assert!(damage.is_empty(), "{damage}");
 }
 
-/// The limit is that of `describe_damage`. See journal/bugs/throttling-leader.md.
+/// The limit is that of `describe_damage`, and must hold for every seed: on some, a burst of one bank gets the
+/// faulty leaders replaced by chance. See journal/bugs/throttling-leader.md.
 #[test]
 #[should_panic(expected = "more than triples p99")]
 fn known_issue_a_leader_throttles_a_few_banks_without_lanes() {
     let strategy =
         read_strategy(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/throttled-handoffs.json"), 4);
-    let options = LoadOptions {
-        vote_routing: Some(VoteRouting::Relays),
-        duration_s: 6,
-        ..build_wide_area_options(20, 40)
-    };
-    let evaluator = Evaluator::new(options).unwrap();
-    let (_, report) = evaluator.run_strategy(&strategy).unwrap();
-    let max_p99_us = WITHOUT_LANES.max_p99_ratio * evaluator.baseline.total.latencies.p99_us;
-    assert!(
-        report.seconds[5].submitted.latencies.p99_us <= max_p99_us,
-        "the leader more than triples p99: {report}"
-    );
+    (0..12).into_par_iter().for_each(|seed| {
+        let options = LoadOptions {
+            vote_routing: Some(VoteRouting::Relays),
+            duration_s: 6,
+            seed,
+            ..build_wide_area_options(20, 40)
+        };
+        let evaluator = Evaluator::new(options).unwrap();
+        let (_, report) = evaluator.run_strategy(&strategy).unwrap();
+        let max_p99_us = WITHOUT_LANES.max_p99_ratio * evaluator.baseline.total.latencies.p99_us;
+        assert!(
+            report.seconds[5].submitted.latencies.p99_us <= max_p99_us,
+            "the leader more than triples p99 with seed {seed}: {report}"
+        );
+    });
 }
 
 #[test]
