@@ -32,3 +32,21 @@ and the runs had 3 to 14 view changes. **Cost:** up to 200 probes a second while
 The test on slow links allowed 10% refusals. They were no overload: a trace showed each new leader proposing at once what voters were still downloading, because the wait for them followed the time since
 the view began. Those voters then lagged, and answered `unavailable`. The wait now follows the times of the claims, and is as long as the quorum took. That alone made the sixth batch miss the test's 30 s,
 so voters also download the rarest batch first. The test now requires every receipt; before, it got 227 of 240. **Cost:** a connected voter that downloads nothing doubles a batch's time, instead of adding half.
+
+## The rarest batch first left the oldest for last
+
+The same test failed again after unrelated changes had shifted its timing, and then also on each of the seeds 1 to 24. A trace showed a voter that spent 7.5 s on a rare batch while it lacked two that
+most voters held. The leader proposed those, so the voter lagged and answered `unavailable`.
+
+| Order of downloads | Seeds 1 to 24 that fail |
+|---|---|
+| The rarest first | 24 |
+| First a batch that a quorum holds | Not measured. The test's own seed still failed, because a download that has begun is not replaced. |
+| First a batch that half the voters hold (chosen) | 4 |
+
+From half on, each remaining voter has a holder of its own, so rarity gains nothing. **Open:** the leader's wait is a time, and does not follow a voter that is still downloading other listed batches.
+
+## A request for a committed batch at a view change
+
+A leader's inventory lists only what it spreads, and a follower's all that it holds. A voter that had not yet left the view took its former leader's new inventory for the first kind, and downloaded a batch that had
+committed 30 s before. A voter that has timed out now starts no download. `no_node_requests_a_committed_batch_in_a_later_view` failed without that.

@@ -55,11 +55,19 @@ impl<S: Store> Replica<S> {
                 return false;
             }
             // Until the new leader's inventory arrives, its last one also has the batches that have committed.
-            if now_us < self.view.started_us + 2 * self.peers.round_trip_us {
+            // So has the inventory of a leader that has entered the next view before this node.
+            if now_us < self.view.started_us + 2 * self.peers.round_trip_us
+                || self.epoch.signer.has_timed_out()
+            {
                 return true;
             }
-            // The rarest first, because the voters below this one in that batch's tree are idle meanwhile.
-            missing.sort_by_cached_key(|holding| sources.list_holders(&holding.hash).len());
+            // A batch that half the voters hold goes first, because the leader will soon propose it without this node.
+            // Then the rarest does, because the voters below this one in that batch's tree are idle meanwhile.
+            let voter_count = self.epoch.membership.get_voter_count();
+            missing.sort_by_cached_key(|holding| {
+                let holder_count = sources.list_holders(&holding.hash).len();
+                (2 * holder_count < voter_count, holder_count)
+            });
             missing.into_iter().find_map(|holding| {
                 Some((self.choose_holder(holding, timeout_us)?, holding.hash, holding.byte_count as usize))
             })

@@ -36,7 +36,7 @@ struct Source {
     /// When it was first asked for that.
     requested_us: u64,
     /// Sources are asked in the order of this time. It lies further ahead the longer their last download took.
-    min_term_us: u64,
+    next_request_us: u64,
     served: Vec<(Hash, u64)>,
 }
 
@@ -136,7 +136,8 @@ impl Sources {
     /// Returns the first offer that `is_needed`, of the source whose turn it is.
     pub fn select_offer(&self, is_needed: impl Fn(BankId, &Hash) -> bool) -> Option<(BankId, Hash)> {
         let offers = std::iter::zip(1u64.., &self.by_bank).filter_map(|(index, (&bank, source))| {
-            let order = (source.min_term_us.max(self.view_started_us), index.wrapping_mul(self.order_factor));
+            let order =
+                (source.next_request_us.max(self.view_started_us), index.wrapping_mul(self.order_factor));
             Some((order, bank, *source.offered.iter().find(|hash| is_needed(bank, hash))?))
         });
         offers.min().map(|(_, bank, hash)| (bank, hash))
@@ -201,8 +202,8 @@ impl Sources {
 
     fn finish_download(&mut self, has_succeeded: bool, now_us: u64) {
         let Some(Download { source, started_us, .. }) = self.download.take() else { return };
-        let min_term_us = now_us + (now_us - started_us) * self.by_bank.len() as u64;
-        self.by_bank.entry(source).or_default().min_term_us = min_term_us;
+        let next_request_us = now_us + (now_us - started_us) * self.by_bank.len() as u64;
+        self.by_bank.entry(source).or_default().next_request_us = next_request_us;
         self.failure_count = if has_succeeded { 0 } else { self.failure_count + 1 };
     }
 
