@@ -35,10 +35,12 @@ async function testOtherKinds(ui) {
     [buildWithdrawal("00"), undefined, "conflict", /Withdrawal by B001ZZT0\s+conflict: no effect/],
     [buildWithdrawal(`${encodeString("<b>März-7")}00`), CANCELLATION, executed, /Withdrawal by B001ZZT0 <b>März-7 .*2026-01-01 to 2026-01-13(ab){16}/],
   ];
+  // One route serves all cases: the removal of an expired one can race with the next request.
+  let json;
+  await ui.page.route("**/v1/receipts/1000", (route) => route.fulfill({ json }));
   for (const [withdrawal, cancellation, result, expectedText] of cases) {
     const body = { batch: { batch: { ...signed, batch: { ...signed.batch, withdrawal, cancellation } }, result } };
-    const json = { ...receipt, entry: { ...receipt.entry, body } };
-    await ui.page.route("**/v1/receipts/1000", (route) => route.fulfill({ json }), { times: 1 });
+    json = { ...receipt, entry: { ...receipt.entry, body } };
     await ui.lookUpReceipt("1000", "", expectedText);
   }
   await ui.checkLayout("withdrawal");
