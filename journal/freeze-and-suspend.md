@@ -10,6 +10,7 @@
 | The leaf's encoding | Unchanged for an unrestricted member, so old snapshots, state roots and readers stay valid. Otherwise it starts with a byte that no bank id starts with. | A trailing optional field cannot be decoded inside a list or a proof. |
 | A batch during a freeze | Gets an entry that rejects its transfers | Held or refused, the thief's batches would settle when the freeze ends. |
 | A motion that changes nothing | Refused, and 8 unfreezes a day | An entry for each would let one bank grow the history and the record of executed motions without a bound. Now it adds at most 17 a day. |
+| The count after a theft | Restarts when the governance key is replaced, which needs a quorum | A model tester used up the 8 with a stolen key and froze the bank again. With the count kept, the new key could not unfreeze it until 00:00 UTC. |
 
 `meridel freeze` takes the motion's expiry from its read, because wrong clocks can leave ledger time far ahead of the local one.
 

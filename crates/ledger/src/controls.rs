@@ -40,6 +40,11 @@ impl UnfreezeCounts {
         self.0.insert(bank, (Date::from_unix_ms(time_ms), count));
     }
 
+    /// The thief of a governance key must not use up the unfreezes of its replacement, which needs a quorum.
+    pub fn reset_count(&mut self, bank: BankId) {
+        self.0.remove(&bank);
+    }
+
     /// Refuses a freeze or an unfreeze that would change nothing, or exceed the day's limit. Neither needs a
     /// quorum, so an entry for each would let one bank fill the history. `controls` are those of the named bank.
     pub fn check_action(&self, action: &MotionAction, controls: Controls, time_ms: u64) -> Result<(), Error> {

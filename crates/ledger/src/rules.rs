@@ -66,6 +66,9 @@ impl Extension {
             MotionAction::ReplaceKey { bank, role: KeyRole::Payment, .. } => {
                 self.cancellations.edit_value().delete_coarse_records(bank)
             }
+            MotionAction::ReplaceKey { bank, role: KeyRole::Governance, .. } => {
+                self.unfreeze_counts.edit_value().reset_count(bank)
+            }
             MotionAction::Unfreeze { bank, .. } => {
                 self.unfreeze_counts.edit_value().record_unfreeze(bank, time_ms)
             }

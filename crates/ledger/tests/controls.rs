@@ -4,8 +4,11 @@ mod support;
 
 use meridel_ledger::Unorderable;
 use meridel_types::{
-    Approval, BatchResult, Controls, DAY_MS, Decision, ErrorCode, Item, MAX_DAILY_UNFREEZE_COUNT,
-    MotionAction, MotionRejection, Outcome::*, SecretKey, testing::get_euro,
+    Approval, BatchResult, Controls, DAY_MS, Decision, ErrorCode, Item, KeyRole, MAX_DAILY_UNFREEZE_COUNT,
+    MotionAction, MotionRejection,
+    Outcome::*,
+    ProvenKey, SecretKey, SignatureScheme,
+    testing::{derive_secrets, get_euro},
 };
 use support::{Fixture, get_bank, get_error_code};
 
@@ -105,6 +108,32 @@ fn no_old_or_repeated_motion_changes_a_freeze_and_a_day_has_eight_unfreezes() {
     assert_eq!([freeze_bank(&mut fixture, 1), unfreeze_bank(&mut fixture, 1)], [APPLIED, APPLIED]);
     fixture.time_ms += DAY_MS;
     assert_eq!(unfreeze_bank(&mut fixture, 0), APPLIED);
+}
+
+#[test]
+fn a_new_governance_key_starts_with_no_unfreezes() {
+    let mut fixture = Fixture::new(4, 1);
+    for index in [0, 1] {
+        assert_eq!(freeze_bank(&mut fixture, index), APPLIED);
+        for _ in 0..MAX_DAILY_UNFREEZE_COUNT {
+            assert_eq!(
+                [unfreeze_bank(&mut fixture, index), freeze_bank(&mut fixture, index)],
+                [APPLIED, APPLIED]
+            );
+        }
+    }
+    let (bank, secrets) = (get_bank(0), derive_secrets(0, 1, SignatureScheme::Ed25519));
+    for (role, secret_key) in
+        [(KeyRole::Payment, &secrets.payment_key), (KeyRole::Governance, &secrets.governance_key)]
+    {
+        assert_eq!(get_error_code(unfreeze_bank(&mut fixture, 0)), ErrorCode::InvalidMotion);
+        let key = ProvenKey::new(bank, role, secret_key);
+        assert_eq!(fixture.apply_motion(MotionAction::ReplaceKey { bank, role, key }), APPLIED);
+        fixture.cross_boundary();
+    }
+    fixture.consortium.secrets[0].governance_key = secrets.governance_key;
+    assert_eq!(unfreeze_bank(&mut fixture, 0), APPLIED);
+    assert_eq!(get_error_code(unfreeze_bank(&mut fixture, 1)), ErrorCode::InvalidMotion);
 }
 
 #[test]

@@ -28,6 +28,10 @@ impl Restrictions {
         frozen.or(is_suspended.then_some(Outcome::MemberSuspended))
     }
 
+    pub(crate) fn clear_unfreezes(&mut self, bank: BankId) {
+        self.last_unfreezes.remove(&bank);
+    }
+
     fn count_unfreezes(&self, bank: BankId, day: u32) -> usize {
         match self.last_unfreezes.get(&bank) {
             Some(&(last_day, count)) if last_day == day => count,

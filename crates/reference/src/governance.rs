@@ -388,6 +388,9 @@ impl Reference {
             }
             MotionAction::ReplaceKey { bank, role, key } => {
                 findings.record_if(role == KeyRole::Payment, Event::PaymentKeyReplaced);
+                if role == KeyRole::Governance {
+                    self.state.restrictions.clear_unfreezes(bank);
+                }
                 self.edit_member(bank, |member| match role {
                     KeyRole::Transport => member.transport_key = key,
                     KeyRole::Payment => member.payment_key = key,
