@@ -110,9 +110,10 @@ async function testRareDecisions(ui) {
     [{ proof: { proof: { offender: "B003ZZT0" }, decision } }, "Proof that B003ZZT0 signed conflicting statements"],
   ];
   const receipt = await (await fetch(`${ui.origin}/v1/receipts/2`)).json();
+  let json;
+  await ui.page.route("**/v1/receipts/1000", (route) => route.fulfill({ json }));
   for (const [body, expectedText] of cases) {
-    const json = { ...receipt, entry: { ...receipt.entry, body } };
-    await ui.page.route("**/v1/receipts/1000", (route) => route.fulfill({ json }), { times: 1 });
+    json = { ...receipt, entry: { ...receipt.entry, body } };
     await ui.lookUpReceipt("1,000", "", expectedText);
   }
 }
