@@ -9,13 +9,12 @@ Each file records one design decision: the problem, every option with its number
 - [Complaints before timeouts, and pulling what is claimed](view-change.md)
 - [Ed25519 lists or BLS multisignatures](signature-schemes.md)
 - [Versions of the ledger's rules](rule-versions.md)
-- [Cancellations in the ledger's state](cancellations.md)
-- [Freezes and suspensions](freeze-and-suspend.md)
 - [Recovering from a ledger time that is ahead](time-reset.md)
 - [A lost disk is no answer](lost-disks.md)
 - [State sync](state-sync.md)
 - [Catch-up on slow links and among hostile members](catch-up-transfers.md)
 - [Budgets that another member can spend](member-budgets.md)
+- [Freezes and suspensions](freeze-and-suspend.md)
 
 ## Data path and speed
 
@@ -48,6 +47,7 @@ Each file records one design decision: the problem, every option with its number
 - [Every day is the bank's business day](business-days.md)
 - [Reading payment files](payment-files.md)
 - [No instruction in a payment file is ignored](payment-instructions.md)
+- [Cancellations in the ledger's state](cancellations.md)
 
 ## Clients
 
