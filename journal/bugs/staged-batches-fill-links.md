@@ -35,16 +35,17 @@ so voters also download the rarest batch first. The test now requires every rece
 
 ## The rarest batch first left the oldest for last
 
-The same test failed again after unrelated changes had shifted its timing, and then also on each of the seeds 1 to 24. A trace showed a voter that spent 7.5 s on a rare batch while it lacked two that
+The same test failed again after unrelated changes had shifted its timing, and most other seeds failed too. A trace showed a voter that spent 7.5 s on a rare batch while it lacked two that
 most voters held. The leader proposed those, so the voter lagged and answered `unavailable`.
 
-| Order of downloads | Seeds 1 to 24 that fail |
-|---|---|
-| The rarest first | 24 |
-| First a batch that a quorum holds | Not measured. The test's own seed still failed, because a download that has begun is not replaced. |
-| First a batch that half the voters hold (chosen) | 4 |
+| Order of downloads | Failures among seeds 1 to 24: 13 voters on 10 Mbit/s | 7 voters on 2 Mbit/s |
+|---|---|---|
+| The rarest first | 19 | 9 |
+| First a batch that half the voters hold (chosen) | 1 | 9 |
 
+Preferring only a batch that a quorum holds still failed the test's own seed, because a download that has begun is not replaced.
 From half on, each remaining voter has a holder of its own, so rarity gains nothing. **Open:** the leader's wait is a time, and does not follow a voter that is still downloading other listed batches.
+That is the likely cause of the remaining failures, which were not traced. `known_issue_a_voter_that_still_downloads_staged_batches_refuses_its_clients` runs their seeds.
 
 ## A request for a committed batch at a view change
 

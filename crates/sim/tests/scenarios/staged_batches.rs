@@ -392,26 +392,46 @@ fn check_censored_observer(limit_us: u64) -> TestResult {
 
 #[test]
 fn staged_batches_on_slow_links_leave_room_for_blocks() -> TestResult {
-    for (voter_count, link_mbit_s, batch_count) in [(7, 2, 4), (13, 10, 6)] {
-        let vote_routing = Some(VoteRouting::Relays);
-        let options = LoadOptions {
-            voter_count,
-            vote_routing,
-            batches_per_s: 10,
-            duration_s: 25,
-            ..build_options(link_mbit_s)
-        };
-        let mut cluster = options.build_cluster();
-        cluster.start_and_warm_up()?;
-        let operations = Vec::from_iter((1..=batch_count).map(|node| {
-            cluster.submit_once(node, build_padding_batch(&cluster, node, "large", MAX_TRANSFER_COUNT))
-        }));
-        let report = cluster.run_load(&options, |_, _| Ok(()))?;
-        assert_eq!(report.total.receipt_count, report.total.submitted_count, "{report}");
-        assert!(report.total.latencies.max_us < 2 * SECOND_US, "{report}");
-        cluster.wait_for_receipts(&operations, 300 * SECOND_US / link_mbit_s)?;
+    check_staged_batches_on_slow_links(7, 2, 4, 0)?;
+    check_staged_batches_on_slow_links(13, 10, 6, 0)
+}
+
+/// See journal/bugs/staged-batches-fill-links.md.
+#[test]
+#[should_panic(expected = "small batches are refused")]
+fn known_issue_a_voter_that_still_downloads_staged_batches_refuses_its_clients() {
+    for seed in [1, 4, 7, 13, 14, 15, 17, 18, 22] {
+        check_staged_batches_on_slow_links(7, 2, 4, seed).unwrap();
+        check_staged_batches_on_slow_links(13, 10, 6, seed).unwrap();
     }
-    Ok(())
+}
+
+fn check_staged_batches_on_slow_links(
+    voter_count: usize,
+    link_mbit_s: u64,
+    batch_count: usize,
+    seed: u64,
+) -> TestResult {
+    let options = LoadOptions {
+        voter_count,
+        vote_routing: Some(VoteRouting::Relays),
+        batches_per_s: 10,
+        duration_s: 25,
+        seed,
+        ..build_options(link_mbit_s)
+    };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    let operations = Vec::from_iter((1..=batch_count).map(|node| {
+        cluster.submit_once(node, build_padding_batch(&cluster, node, "large", MAX_TRANSFER_COUNT))
+    }));
+    let report = cluster.run_load(&options, |_, _| Ok(()))?;
+    assert_eq!(
+        report.total.receipt_count, report.total.submitted_count,
+        "small batches are refused: {report}"
+    );
+    assert!(report.total.latencies.max_us < 2 * SECOND_US, "{report}");
+    cluster.wait_for_receipts(&operations, 300 * SECOND_US / link_mbit_s)
 }
 
 /// Each source may have one fragment in transit. Simulated links drop no packet, so this checks the cause.
