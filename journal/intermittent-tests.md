@@ -17,3 +17,6 @@ The last column is from the code, not from a trace.
 
 The console's `testPayments` missed figures that are shown only briefly, at a load average near 100. It now pays through one node and records each figure as it appears. A model's review found its patterns unchanged.
 At that load, `testIdWithSpaces` failed once. A lookup that failed for any reason fell back to the trimmed id, and could show another batch. Now only `not_found` does.
+
+Two console tests failed once each on a quiet machine. `testRestore` took the absence of the outage's banner as proof of a refresh, but the restore had ended between two refreshes; it now waits for the banner first.
+`testCancellations` set a new one-time route for each case, and one request reached the node. The gateway's `change_of_the_time_zone_moves_no_value_date` failed once with its output lost, and then passed 180 runs: its cause is unknown.

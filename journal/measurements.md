@@ -228,3 +228,16 @@ The Zen 3 runs of rows 5 to 9, rows 12 to 18, Jolteon on five sites and the inte
 The same node, with the lab's new storm condition and final inspection. One run of `benchmarks/drills` on the 32-core machine passed all
 32 drills. The storms missed their wait of 1 s, with 1,475, 1,917 and 3,932 ms. A killed leader cost 26 ms and a frozen one 208; a slow
 leader was replaced in 182 ms and a censoring one in 419.
+
+## 9dd1b5e: the cost of version 4 of the rules
+
+Release 0.4.0 (2cb60cb) and this commit alternated three times on one machine with 32 AMD EPYC cores. The figures are p50 / p99 in ms. The load has no gateway, cancellation or freeze. No run had a violation or an unanswered batch.
+
+| `meridel-lab bench` | 0.4.0 | 9dd1b5e |
+|---|---|---|
+| `--sites 5 --duration-s 15` | 77 / 97, 78 / 102, 78 / 94 | 78 / 94, 78 / 100, 78 / 98 |
+| `--rate 15000 --duration-s 8` | 64 / 503, 37 / 77, 36 / 70 | 44 / 87, 40 / 82, 45 / 105 |
+| `--voters 4 --rate 50000 --duration-s 6` | 118 / 1,499, 42 / 604, 65 / 2,065 | 38 / 144, 18 / 124, 80 / 2,933 |
+
+The processor time of the three loads together is the same: 513 to 526 s, and 514 to 519 s. At 15,000 batches/s the new commit is slower in two of three pairs; three runs cannot tell that from noise.
+The last load is at the limit of both: it had refusals in two runs of 0.4.0 and in one of 9dd1b5e.

@@ -83,3 +83,8 @@ These pass at 0c54459 although nothing has removed their cause:
 | 137696, 419437 | Twins under overload, as above. |
 
 The times to the last answer are from dcb8d30 with the limit lifted. I did not trace the other failed seeds.
+
+## With version 4 of the rules
+
+The upgrade now closes an epoch, and every eighth schedule draws cancellations and freezes. At 2ed2b61, 2 of the seeds 0 to 23,999 miss a limit, and none breaks a safety rule. Neither was traced.
+Seed 21659 commits at 21% of the link, where 25% is required, and seed 23240 has a wait of 5,010 ms. Seed 1590 passes, but waits 46 s, against 14 s at b0a7539.

@@ -40,6 +40,8 @@ async function testLostEntries(cluster, ui, keptCount) {
   for (let index = 0; index < keptCount; index++) await cluster.submitBatch(`kept-${keptCount}-${index}`, PAYMENT_ROWS);
   // The node usually catches up between two refreshes. This makes that certain, so the page never sees a shorter ledger.
   await ui.page.route("**/v1/overview", (route) => route.abort());
+  // An outage can be shorter than the refresh interval. Only after this banner does its absence prove a refresh.
+  await ui.waitForText("#no_status", "The node does not answer");
   cluster.startNode(ownBank);
   await cluster.waitForNodes([ownBank]);
   const newSize = oldSize - 2 + keptCount;
