@@ -6,12 +6,26 @@ Model testers saw each on real processes, on a machine with a load average of 40
 - With 13 voters on 10 Mbit/s without lanes, and large batches from all banks, one run had about 10 s with almost no small receipts. Two more runs paused for at most 2.5 s.
 - Nine voters on 5 Mbit/s, with one on 2 Mbit/s and one killed, had over 40 view changes in 60 s with files of 1.6 MB. All files settled.
 
-A model tester of the operator's tools saw each of these once:
-
-- `restore` exits 0 if the data directory was moved away under a running node, against the runbook. At the next start, only a peer's witness revealed that node's loss.
-
 A model tester of the history had three leads on the gateway, which were judged by reading and are now in its documents. None breaks a promise:
 
 - A new journal pays a message that 0.3.0 has withdrawn, if the converted journal is lost before it has recorded that on the ledger. Nothing else held that withdrawal, and the procedure says not to send it again.
 - Any paying token can end a suspension, whatever its limits. The payment was accepted within those of its own token, and a retry is free.
 - After a restore, a correction gets DU01 from a suspended payment that was refused after the backup. That answer names the payment, and the correction has paid nothing.
+
+The fixes for 0.5.0 have these limits, by reading. Each can move money wrongly or lose a key, and none has a test yet:
+
+- A journal that is new or restored reads a message's deadline in its present time zone, when it decides that no lost signature can settle.
+- A restart of the gateway while ledger time is ahead can lengthen an expiry by that lead.
+- The cancellation of a withdrawal from an earlier release covers one value of `atomic`.
+- A stop waits 25 s for an HSM login. A longer stall can still empty a SoftHSM token.
+
+Model testers of those fixes saw each of these once:
+
+- Four payments stayed held after one of six load runs with withdrawals, kills and halts.
+- After a lost journal, a retry without the `batch_id` parameter got 422, and the first request settled.
+- With the gateway's clock ahead together with the voters', a token paid twice its `daily_amount`.
+- A held test message settled after `accept_test_messages` had been removed.
+- `motion submit` of an executed freeze prints its old receipt and exits 0, although the bank has been unfrozen since.
+- With ledger time 10 days ahead, an offline `motion propose freeze` was refused as expired. `meridel freeze` worked.
+- Root's `keys rotate` wrote the gateway user's key, and then failed on a `--public-output` in root's directory.
+- On an overloaded machine, a node stayed in `recovering` once, and two others refused connections after a start. Their logs were lost.
