@@ -1,17 +1,21 @@
 //! Prometheus metrics. See docs/monitoring.md.
 
 use std::{
+    collections::BTreeMap,
     fmt::{self, Write},
     time::Duration,
 };
 
 use meridel_types::{
     Allowance, Controls, ErrorCode,
-    api::{FlagList, MemberState, NodePhase, NodeStatus, PeerStatus, Request},
+    api::{
+        FlagList, LatencyHistogram, LatencyStage, MemberState, NodePhase, NodeStatus, PeerStatus, Request,
+    },
 };
 use prometheus_client::{
-    encoding::{EncodeLabelValue, LabelValueEncoder, text},
+    encoding::{EncodeLabelValue, EncodeMetric, LabelValueEncoder, MetricEncoder, NoLabelSet, text},
     metrics::{
+        MetricType,
         counter::{ConstCounter, Counter},
         family::Family,
         gauge::{ConstGauge, Gauge},
@@ -103,6 +107,28 @@ struct ErrorLabels {
     code: Label<ErrorCode>,
 }
 
+#[derive(Debug)]
+struct StageHistograms(BTreeMap<LatencyStage, LatencyHistogram>);
+
+impl EncodeMetric for StageHistograms {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.0.iter().try_for_each(|(stage, histogram)| {
+            let buckets = Vec::from_iter(histogram.list_buckets().map(|(bound_us, count)| {
+                (bound_us.map_or(f64::MAX, |bound_us| bound_us as f64 / 1e6), count)
+            }));
+            let (sum_s, count) =
+                (histogram.get_sum_us() as f64 / 1e6, buckets.iter().map(|(_, count)| count).sum());
+            encoder
+                .encode_family(&[("stage", Label(*stage))])?
+                .encode_histogram::<NoLabelSet>(sum_s, count, &buckets, None)
+        })
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}
+
 /// What the API measures itself. The rest comes from the node's status at each scrape.
 pub(crate) struct Metrics {
     latencies: Family<LatencyLabels, Histogram, fn() -> Histogram>,
@@ -158,6 +184,8 @@ impl Metrics {
     pub(crate) fn encode(&self, status: &NodeStatus, flags: &FlagList, volumes: &Volumes) -> String {
         let mut registry = Registry::with_prefix("meridel");
         register_status(&mut registry, status);
+        let stages = StageHistograms(status.local.latencies.clone());
+        registry.register("batch_stage_seconds", "Time that this node's batches spent in each stage", stages);
         register_peers(&mut registry, &status.peers);
         register_flags(&mut registry, flags);
         register_volumes(&mut registry, volumes);

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+pub use crate::latency::{LatencyHistogram, LatencyStage};
 use crate::{
     Accusation, Allowance, BankId, Certificate, Controls, DismissalReason, Entry, EpochLink, Error, Halt,
     Hash, HistoryPage, Item, MemberProof, Nonce, Rank, ReadProof, ReadQuery, Receipt, SignedRecoveryOrder,
@@ -196,6 +197,7 @@ define_formats! {
         pub restricted_members: BTreeMap<BankId, Controls>,
         /// The wall clock of each connected voter, this node included, minus one common reference clock.
         pub clock_offsets_ms: BTreeMap<BankId, i128>,
+        pub latencies: BTreeMap<LatencyStage, LatencyHistogram>,
     }
 
     #[derive(Copy, std::hash::Hash, PartialOrd, Ord)]

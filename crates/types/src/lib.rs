@@ -26,6 +26,7 @@ pub mod health;
 mod history_search;
 mod identifiers;
 mod key_handle;
+mod latency;
 mod member;
 mod membership;
 pub mod merkle;

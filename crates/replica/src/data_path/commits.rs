@@ -6,10 +6,28 @@ use crate::{
     Fallible, Replica, Store,
     data_path::{carrier::SkipCause, inline_work::compute_debtor_key, outbox::EntryId},
     message::compute_marker_key,
-    ordering::chain::Block,
+    ordering::chain::{Block, get_block_key},
+    queries::latency::BatchSample,
 };
 
+/// About this many entries of a block are looked up in the outbox to measure latency.
+const LATENCY_SAMPLE_COUNT: usize = 64;
+
 impl<S: Store> Replica<S> {
+    /// Must run before the outbox releases the batches of the committed `block`.
+    pub(crate) fn measure_latency(&mut self, block: &Block) {
+        let (entries, key) = (&block.executed.entries, get_block_key(&block.reference));
+        let stride = entries.len() / LATENCY_SAMPLE_COUNT + 1;
+        // Entries are ordered by lane, so a fixed offset would always miss the same short ranges.
+        let sampled = entries.iter().skip(key.0 as usize % stride).step_by(stride);
+        let samples = Vec::from_iter(sampled.filter_map(|executed| {
+            let (admitted_us, placed_us) =
+                self.outbox.find_times_us(executed.entry.as_batch()?.get_content_hash())?;
+            Some(BatchSample { admitted_us, placed_us, weight: stride as u64 })
+        }));
+        self.latency.record_commit(key, block.received_us, &samples, self.now.monotonic_us);
+    }
+
     pub(crate) fn release_committed_batches(&mut self, entries: &[ExecutedEntry]) {
         let watched_debtors = self.inline_work.list_debtors();
         let batches = entries.iter().filter_map(|executed| executed.entry.as_batch());

@@ -18,6 +18,7 @@ use crate::{
         chain::{BlockKey, BlockLanes, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
         proposals::{MAX_BLOCK_BYTES, MAX_MARKER_COUNT},
     },
+    queries::latency::BlockEvent,
     replica::Disposition,
 };
 
@@ -77,6 +78,7 @@ impl<S: Store> Replica<S> {
             self.can_attach_header(&cut.proposal.header, is_empty)
         });
         let Some((key, cut, justification, contents)) = found else { return Ok(false) };
+        self.latency.record_event(key, BlockEvent::Complete, self.now.monotonic_us);
         let Proposal { header, payload: inline, .. } = &cut.proposal;
         let (parent_key, time_ms) = (get_parent_key(header), header.ledger.time_ms);
         let assembly = match self.is_cut_well_formed(&cut, justification.is_some()) {

@@ -22,6 +22,7 @@ impl<S: Store> Replica<S> {
         self.publish_conflicting_proposal(&certificate.header);
         let blocks = self.chain.move_root(certificate.clone());
         for block in &blocks {
+            self.measure_latency(block);
             self.append_entries(&block.executed.entries)?;
             self.release_committed_block(block);
             self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
@@ -120,6 +121,7 @@ impl<S: Store> Replica<S> {
         self.drop_batches_of_replaced_keys(&ledger);
         self.epoch = EpochState::new(&ledger, signer.ok_or_else(build_error)?, self.config.bank);
         self.chain = Chain::new(ledger, genesis);
+        self.latency.forget_blocks();
         if self.chain.ledger.get_time_ms() < certificate.header.ledger.time_ms {
             self.restore_duplicate_table()?;
         }

@@ -13,6 +13,7 @@ use crate::{
     ordering::chain::{
         Block, BlockLanes, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key, get_parent_key,
     },
+    queries::latency::BlockEvent,
     replica::Disposition,
 };
 
@@ -318,6 +319,7 @@ impl<S: Store> Replica<S> {
             self.epoch.proposals.pop_first();
         }
         self.chain.insert_block(block, protected);
+        self.latency.record_event(key, BlockEvent::Executed, self.now.monotonic_us);
         if header.view == self.view.number {
             self.view.commit_timer.record_proposal(self.now.monotonic_us);
             self.record_ordered_block(key);

@@ -11,6 +11,7 @@ use crate::{
     Channel, Fallible, Message, Progress, Replica, Store, Vote,
     ordering::chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
     persistence::log::Record,
+    queries::latency::BlockEvent,
     replica::Disposition,
 };
 
@@ -74,7 +75,10 @@ impl<S: Store> Replica<S> {
                 continue;
             }
             match self.epoch.signer.sign_commit(&certificate) {
-                Ok(signed) => self.send_vote(key, signed)?,
+                Ok(signed) => {
+                    self.latency.record_event(key, BlockEvent::Synced, self.now.monotonic_us);
+                    self.send_vote(key, signed)?
+                }
                 Err(SignerRefusal::NotDurable) => {
                     self.view.commit_queue.push_front(certificate);
                     break;
@@ -259,7 +263,9 @@ impl<S: Store> Replica<S> {
         if certificate.kind == StatementKind::Commit {
             return self.commit_block(certificate);
         }
-        if let Some(block) = self.chain.find_block(compute_block_key(&certificate.header)) {
+        let key = compute_block_key(&certificate.header);
+        if let Some(block) = self.chain.find_block(key) {
+            self.latency.record_event(key, BlockEvent::Prepared, self.now.monotonic_us);
             let wait_us = self.now.monotonic_us - block.received_us;
             self.pacing.record_prepared_block(wait_us, block.byte_count);
             let timing = self.get_timing();

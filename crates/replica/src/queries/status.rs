@@ -95,6 +95,7 @@ impl<S: Store> Replica<S> {
                 + self.inline_work.get_byte_count()) as u64,
             local: LocalStatus {
                 clock_offsets_ms: self.list_clock_offsets_ms(),
+                latencies: self.latency.get_histograms().clone(),
                 read_marker_count: self.inline_work.count_markers() as u64,
                 restricted_members: ledger.list_restricted_members(),
                 is_minute_allowance_used: ledger

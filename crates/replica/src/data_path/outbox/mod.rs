@@ -165,6 +165,15 @@ impl Outbox {
         )
     }
 
+    /// Returns when the entry with this content was inserted, and when it was placed, if it still is.
+    pub fn find_times_us(&self, content_hash: Hash) -> Option<(u64, u64)> {
+        let entry = self.entries.find_entry(&self.entries.find_content(content_hash)?)?;
+        match entry.state {
+            State::Placed { placed_us, .. } => Some((entry.inserted_us, placed_us)),
+            _ => Some((entry.inserted_us, entry.inserted_us)),
+        }
+    }
+
     pub fn find_batch(&self, id: &EntryId) -> Option<&SignedBatch> {
         self.entries.find_entry(id).map(|entry| &entry.batch)
     }
