@@ -86,6 +86,12 @@ impl Cluster {
         id
     }
 
+    /// Starts another operation with the request and the node of operation `id`.
+    pub(crate) fn repeat_request(&mut self, id: OperationId) -> OperationId {
+        let Operation { request, node, retry, .. } = &self.clients.operations[id];
+        self.send_request(*node, request.clone(), *retry)
+    }
+
     pub fn submit_item(&mut self, node: NodeIndex, item: Item) -> OperationId {
         self.send_request(node, Request::Submit(item), Retry::SameNode)
     }

@@ -12,6 +12,7 @@ use crate::{
     keys::get_genesis,
     network::Network,
     node::{Input, Node},
+    tail::Timeline,
     transport::TransportEvent,
     violation::require,
 };
@@ -139,6 +140,8 @@ pub struct Cluster {
     /// The awaited protocol step, and the node that has taken it.
     pub(crate) trigger: Option<(Trigger, Option<NodeIndex>)>,
     pub(crate) digest: u64,
+    /// Recorded only for tail runs.
+    pub(crate) timeline: Option<Timeline>,
     events: EventQueue,
     /// The start of the current simulated second, and the event count at that time.
     rate_window: (u64, u64),
@@ -162,6 +165,7 @@ impl Cluster {
             clients: Clients::default(),
             trigger: None,
             digest: 0,
+            timeline: None,
             events: EventQueue::default(),
             rate_window: (0, 0),
             config,

@@ -21,6 +21,7 @@ mod progress;
 mod schedule;
 mod search;
 mod store;
+mod tail;
 mod trace;
 mod traffic;
 mod transport;
@@ -41,6 +42,7 @@ pub use progress::PROGRESS_TIMEOUT_US;
 pub use schedule::{ScheduleOptions, ScheduleReport, run_schedule};
 pub use search::{Evaluator, Finding, Impact, Search};
 pub use store::{Disk, MemoryStore};
+pub use tail::{NoiseOptions, TailFault, TailOptions, TailReport, run_tail};
 pub use transport::{Capacity, Usage};
 pub use violation::{Check, Violation};
 

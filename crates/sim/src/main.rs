@@ -1,6 +1,7 @@
 //! The command line of the simulator. `crates/sim/run` builds it with simulated signatures.
 
 mod search_command;
+mod tail_command;
 
 use std::{num::NonZero, process::ExitCode, time::Instant};
 
@@ -28,6 +29,8 @@ enum Command {
     Search(search_command::SearchArguments),
     /// Runs strategy files under load. Fails if honest banks lose a tenth of it, or their p99 triples.
     Strategy(search_command::StrategyArguments),
+    /// Injects one fault under load, and prints the waits that it causes.
+    Tail(tail_command::TailArguments),
     /// Runs one schedule and prints every event.
     Replay {
         seed: u64,
@@ -211,6 +214,7 @@ fn main() -> ExitCode {
         Command::Load(arguments) => run_load_command(arguments),
         Command::Search(arguments) => report_error(search_command::run_search_command(arguments)),
         Command::Strategy(arguments) => report_error(search_command::run_strategy_command(arguments)),
+        Command::Tail(arguments) => report_error(tail_command::run_tail_command(arguments)),
         Command::Replay { seed, schedule } => replay_schedule(seed, &schedule),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -490,6 +490,9 @@ impl Cluster {
                 let trigger =
                     self.checker.observe_message(bank_index, assembled.as_ref().unwrap_or(&message))?;
                 trigger.into_iter().for_each(|trigger| self.report_trigger(node, trigger));
+                if let Some(timeline) = &mut self.timeline {
+                    timeline.record_message(self.now_us, node, assembled.as_ref().unwrap_or(&message));
+                }
                 let framing = Framing::new(&message);
                 for recipient in recipients {
                     let message = message.clone();

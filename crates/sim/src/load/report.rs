@@ -14,6 +14,17 @@ pub struct Latencies {
     pub max_us: u64,
 }
 
+impl Latencies {
+    pub(crate) fn from_waits(mut waits_us: Vec<u64>) -> Self {
+        waits_us.sort_unstable();
+        let find_percentile = |percent: usize| {
+            waits_us.get((waits_us.len() * percent).div_ceil(100).saturating_sub(1)).copied()
+        };
+        let [p50_us, p99_us, max_us] = [50, 99, 100].map(|percent| find_percentile(percent).unwrap_or(0));
+        Self { p50_us, p99_us, max_us }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SecondReport {
     /// The batches submitted in this second.
@@ -92,11 +103,7 @@ fn summarize_batches(cluster: &Cluster, operations: impl Iterator<Item = Operati
         }
         waits_us.push(wait_us);
     }
-    waits_us.sort_unstable();
-    let find_percentile =
-        |percent: usize| waits_us.get((waits_us.len() * percent).div_ceil(100).saturating_sub(1)).copied();
-    let [p50_us, p99_us, max_us] = [50, 99, 100].map(|percent| find_percentile(percent).unwrap_or(0));
-    BankReport { latencies: Latencies { p50_us, p99_us, max_us }, ..report }
+    BankReport { latencies: Latencies::from_waits(waits_us), ..report }
 }
 
 impl Recorder {

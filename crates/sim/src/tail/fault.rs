@@ -1,0 +1,186 @@
+//! The faults that a tail run injects.
+
+use std::collections::BTreeSet;
+
+use meridel_adversary::Behavior;
+use meridel_replica::Message;
+use meridel_types::{
+    Accusation, Item, MotionAction,
+    api::{NodeStatus, Request},
+};
+use rand::{SeedableRng, seq::IndexedRandom};
+
+use super::TailOptions;
+use crate::{Cluster, NodeIndex, Random, Retry, RuleAction, Violation};
+
+const STORM_WAVE_COUNT: usize = 4;
+const STATUS_INTERVAL_MS: u64 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum TailFault {
+    None,
+    FreezeLeader,
+    KillLeader,
+    /// The leader's site loses all traffic with the others, and its connections stay open.
+    CutLeaderSite,
+    CutOtherSite,
+    /// The leader's term ends.
+    Handover,
+    /// A motion registers a bank, which closes the epoch and keeps the voters.
+    Epoch,
+    /// A proof against a follower.
+    Exclusion,
+    /// Four waves, each with proofs against the leader and one follower.
+    StormProofs,
+    /// Four waves, each with a proof against the leader.
+    StormMixed,
+    /// As storm-proofs, with seven accused voters that fall silent.
+    StormSilent,
+    /// The rules of --strategy, without excluded members.
+    Strategy,
+}
+
+pub(super) struct FaultInjector<'a> {
+    options: &'a TailOptions,
+    random: Random,
+    /// Their own clients need the failover of the real client, so their batches are not measured.
+    unreachable: BTreeSet<NodeIndex>,
+    accused: BTreeSet<NodeIndex>,
+    /// The leaders that a storm has stopped from proposing.
+    stopped_leaders: Vec<NodeIndex>,
+    /// Up to f voters, spread over the indexes, that do not lead when the fault starts.
+    followers: Vec<NodeIndex>,
+    /// What was done, and when.
+    notes: Vec<(u64, String)>,
+}
+
+impl<'a> FaultInjector<'a> {
+    pub fn new(options: &'a TailOptions, seed: u64) -> Self {
+        let (unreachable, accused, stopped_leaders, followers, notes) = Default::default();
+        let random = Random::seed_from_u64(seed);
+        Self { options, random, unreachable, accused, stopped_leaders, followers, notes }
+    }
+
+    pub fn is_reachable(&self, node: NodeIndex) -> bool {
+        !self.unreachable.contains(&node)
+    }
+
+    pub fn is_accused(&self, node: NodeIndex) -> bool {
+        self.accused.contains(&node)
+    }
+
+    pub fn get_notes(&self) -> &[(u64, String)] {
+        &self.notes
+    }
+
+    /// Runs in each millisecond from the start of the fault.
+    pub fn advance(&mut self, cluster: &mut Cluster, elapsed_ms: u64) -> Result<(), Violation> {
+        use TailFault::{StormMixed, StormProofs, StormSilent};
+        if elapsed_ms == 0 {
+            self.start_fault(cluster)?;
+        }
+        if matches!(self.options.fault, StormProofs | StormMixed | StormSilent)
+            && elapsed_ms.is_multiple_of(STATUS_INTERVAL_MS)
+            && self.stopped_leaders.len() < STORM_WAVE_COUNT
+        {
+            self.try_storm_wave(cluster);
+        }
+        Ok(())
+    }
+
+    /// Returns the status of the most advanced correct voter, and the node that it follows.
+    fn find_newest_status(&self, cluster: &Cluster) -> (NodeStatus, NodeIndex) {
+        let nodes = (0..cluster.config.voter_count)
+            .filter(|node| !self.stopped_leaders.contains(node) && !cluster.is_faulty(*node));
+        let status = nodes
+            .filter_map(|node| cluster.find_status(node))
+            .max_by_key(|status| (status.epoch, status.view, status.uncommitted_batch_count))
+            .expect("a correct voter is running");
+        let leader = cluster.checker.find_bank_index(status.leader).expect("the leader is a member");
+        (status, leader)
+    }
+
+    fn start_fault(&mut self, cluster: &mut Cluster) -> Result<(), Violation> {
+        let ((_, leader), voter_count) = (self.find_newest_status(cluster), cluster.config.voter_count);
+        let fault_bound = usize::from(cluster.config.fault_bound);
+        let stride = (voter_count - 1) / fault_bound;
+        self.followers = Vec::from_iter(
+            (0..fault_bound).map(|index| (leader + voter_count - 2 - stride * index) % voter_count),
+        );
+        match self.options.fault {
+            TailFault::FreezeLeader => {
+                cluster.pause_node(leader);
+                self.unreachable.insert(leader);
+            }
+            TailFault::KillLeader => {
+                cluster.crash_node(leader);
+                self.unreachable.insert(leader);
+            }
+            TailFault::CutLeaderSite => self.cut_site(cluster, leader),
+            TailFault::CutOtherSite => self.cut_site(cluster, leader + 2),
+            TailFault::Epoch => {
+                let member = cluster.build_member(voter_count);
+                let motion = cluster.build_motion(MotionAction::Register { member });
+                cluster.submit_item(self.followers[0], Item::Motion(motion));
+            }
+            TailFault::Exclusion => self.raise_flag(cluster, self.followers[0]),
+            TailFault::Strategy => {
+                let mut strategy = self.options.strategy.clone().expect("the fault needs options.strategy");
+                strategy.placement.excluded_percent = 0;
+                let nodes = cluster.set_strategy(&strategy)?;
+                self.notes.push((cluster.now_us, format!("nodes {nodes:?} follow the strategy")));
+                self.unreachable.extend(nodes);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Cuts off the site of `node`.
+    fn cut_site(&mut self, cluster: &mut Cluster, node: NodeIndex) {
+        let site_count = self.options.load.site_count;
+        let is_inside = move |other: NodeIndex| other % site_count == node % site_count;
+        self.unreachable.extend((0..cluster.config.voter_count).filter(|other| is_inside(*other)));
+        cluster.add_rule(RuleAction::Drop, move |envelope| {
+            is_inside(envelope.sender) != is_inside(envelope.recipient)
+        });
+    }
+
+    fn raise_flag(&mut self, cluster: &mut Cluster, accused: NodeIndex) {
+        self.accused.insert(accused);
+        if self.options.fault == TailFault::StormSilent {
+            cluster.set_behavior(accused, Behavior::SilentOnceFlagged);
+            self.unreachable.insert(accused);
+        }
+        let accusation = Accusation::from(&cluster.build_proof(accused));
+        let nodes = Vec::from_iter((0..cluster.config.voter_count).filter(|node| !self.is_accused(*node)));
+        let node = *nodes.choose(&mut self.random).expect("a voter is not accused");
+        cluster.send_request(node, Request::RaiseFlag(Box::new(accusation)), Retry::Never);
+    }
+
+    /// Follows the lab's storm drills, without their false flags, which change nothing.
+    fn try_storm_wave(&mut self, cluster: &mut Cluster) {
+        let (NodeStatus { epoch, view, uncommitted_batch_count, .. }, leader) =
+            self.find_newest_status(cluster);
+        if self.stopped_leaders.contains(&leader) || uncommitted_batch_count < self.options.in_flight_count {
+            return;
+        }
+        cluster.add_rule(RuleAction::Drop, move |envelope| {
+            envelope.sender == leader && matches!(envelope.message, Message::Cut(_) | Message::Proposal(_))
+        });
+        self.stopped_leaders.push(leader);
+        let proof_count = match self.options.fault {
+            TailFault::StormMixed => 1,
+            TailFault::StormSilent if self.stopped_leaders.len() == STORM_WAVE_COUNT => 1,
+            _ => 2,
+        };
+        let followers = self.followers.iter().copied().filter(|node| *node != leader);
+        let candidates = [leader].into_iter().chain(followers).filter(|node| !self.is_accused(*node));
+        let targets = Vec::from_iter(candidates.take(proof_count));
+        targets.iter().for_each(|node| self.raise_flag(cluster, *node));
+        let text = format!(
+            "e{epoch} v{view} WAVE: node {leader} leads, {uncommitted_batch_count} in flight, flags against {targets:?}"
+        );
+        self.notes.push((cluster.now_us, text));
+    }
+}

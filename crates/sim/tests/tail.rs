@@ -1,0 +1,39 @@
+//! The waits that single faults cause under load, in simulated time.
+
+use clap::ValueEnum;
+use meridel_sim::{LoadOptions, TailFault, TailOptions, TailReport, run_tail};
+
+fn build_options(fault: TailFault, seed: u64) -> TailOptions {
+    let options = TailOptions::new(fault);
+    let load = LoadOptions { voter_count: 11, batches_per_s: 300, seed, ..options.load.clone() };
+    TailOptions { load, in_flight_count: 5, ..options }
+}
+
+fn run_fault(options: &TailOptions) -> TailReport {
+    let report = run_tail(options).unwrap();
+    assert_eq!(report.unanswered_count, 0, "{:?}: {report}", options.fault);
+    report
+}
+
+#[test]
+fn each_fault_changes_the_view_or_the_epoch_that_it_should() {
+    use TailFault::*;
+    for &fault in TailFault::value_variants() {
+        let expected = match fault {
+            None | CutOtherSite => (false, false),
+            FreezeLeader | KillLeader | CutLeaderSite | Handover => (true, false),
+            Epoch | Exclusion => (false, true),
+            // Storms exceed the exclusions that a small cluster allows.
+            StormProofs | StormMixed | StormSilent | Strategy => continue,
+        };
+        let mut options = build_options(fault, 0);
+        options.load.site_count = 7;
+        let report = run_fault(&options);
+        assert_eq!(
+            (report.view_change_count > 0, report.epoch_change_count > 0),
+            expected,
+            "{fault:?}: {report}"
+        );
+        assert!(report.others.p50_us > 60_000 && report.before.p50_us > 60_000, "{fault:?}: {report}");
+    }
+}
