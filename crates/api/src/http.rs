@@ -23,7 +23,7 @@ use crate::{
     Shared,
     access::{Credentials, Role, TokenDigest},
     budget::Meter,
-    command::{build_timeout_error, call_node},
+    command::{QueueTicket, build_timeout_error, call_node, call_node_with_ticket},
     cost,
     metrics::{self, Interface, RequestKind},
     retry::{MotionKey, is_ambiguous, resolve_retry},
@@ -169,7 +169,13 @@ impl Caller {
         let (meter, timeout) = (self.connection.permit.get_meter(), self.shared.limits.get_request_timeout());
         let call = |request| call_node(&self.shared.commands, request, meter.as_ref(), timeout);
         let motion = MotionKey::from_request(&request);
-        let mut response = call(request).await.unwrap_or_else(Response::Error);
+        let (credentials, length) =
+            (meter.is_some().then_some(&self.credentials), borsh::object_length(&request));
+        let ticket =
+            QueueTicket::create(&self.connection.permit, credentials, length.unwrap_or(MAX_REQUEST_BYTES));
+        let first_call =
+            call_node_with_ticket(&self.shared.commands, request, meter.as_ref(), ticket, timeout);
+        let mut response = first_call.await.unwrap_or_else(Response::Error);
         if kind == RequestKind::Submit && is_ambiguous(&response) {
             let search = tokio::time::timeout_at(started_at + timeout, resolve_retry(response, motion, call));
             response = search.await.map_err(|_| build_timeout_error(timeout))?;

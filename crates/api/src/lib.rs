@@ -1,7 +1,7 @@
 //! The client API of a node. See docs/api.md.
 //!
-//! The binary stream runs on the caller's runtime, beside the replica. HTTP and TLS handshakes
-//! run on a thread of their own, so that JSON and clients without credentials do not delay votes.
+//! The binary stream runs on the caller's runtime. HTTP and TLS handshakes run on a thread of their
+//! own, so that JSON and clients without credentials delay neither streams nor votes.
 
 mod access;
 mod budget;
@@ -16,7 +16,9 @@ mod memory;
 mod metrics;
 mod reload;
 mod retry;
+mod runtime_thread;
 mod stream;
+mod thread_times;
 mod volumes;
 pub mod web;
 
@@ -29,10 +31,10 @@ pub use log_writer::LogWriter;
 use meridel_tls::{ClientAuthentication, Identity, build_server_config};
 use meridel_types::{BankId, Error, Genesis, MemberRecord, SecretKey};
 pub use reload::{ReloadRequest, listen_for_reloads, request_reload};
+pub use runtime_thread::RuntimeThread;
 use rustls::ServerConfig;
 use tokio::{
-    runtime::{Builder, Handle},
-    sync::{mpsc, oneshot, watch},
+    sync::{mpsc, watch},
     task::JoinSet,
 };
 pub use volumes::DiskSpace;
@@ -94,7 +96,7 @@ pub struct ApiHandle {
     pub reloader: CredentialReloader,
     shared: Arc<Shared>,
     _stream_task: JoinSet<()>,
-    _http_thread: HttpThread,
+    _http_thread: RuntimeThread,
 }
 
 impl ApiHandle {
@@ -109,6 +111,14 @@ impl ApiHandle {
     pub fn set_members_unconfirmed(&self, is_unconfirmed: bool) {
         if self.shared.access.borrow().has_unconfirmed_keys != is_unconfirmed {
             self.shared.access.send_modify(|policy| policy.has_unconfirmed_keys = is_unconfirmed);
+        }
+    }
+
+    /// Takes a call out of the node's queue. Fails if another member has lost its access since it sent the call.
+    pub fn dequeue_call(&self, reply: &mut Reply) -> Result<(), Error> {
+        match reply.take_ticket().and_then(|ticket| ticket.credentials) {
+            Some(credentials) => self.shared.check_credentials(&credentials, Role::Client).map(drop),
+            None => Ok(()),
         }
     }
 
@@ -214,7 +224,7 @@ pub async fn start_api(config: ApiConfig, context: ApiContext) -> anyhow::Result
     shared.metrics.set_certificate_expiry(certificate.as_ref().map(ServerCertificate::get_expiry_s));
     let http_tls = build_http_tls(&config, certificate, &transport_key);
 
-    let http_thread = HttpThread::spawn().context("cannot start the HTTP thread")?;
+    let http_thread = RuntimeThread::spawn("http").context("cannot start the HTTP thread")?;
     let http_server = {
         let _runtime = http_thread.runtime.enter();
         HttpServer::bind_with_budgets(config.http_listen, http_tls, limits, Some(Arc::clone(&budgets)))
@@ -245,21 +255,4 @@ pub async fn start_api(config: ApiConfig, context: ApiContext) -> anyhow::Result
         _stream_task: stream_task,
         _http_thread: http_thread,
     })
-}
-
-/// A thread that runs a runtime until this value is dropped.
-#[derive(Debug)]
-struct HttpThread {
-    runtime: Handle,
-    _stop_sender: oneshot::Sender<()>,
-}
-
-impl HttpThread {
-    fn spawn() -> std::io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        let (stop_sender, stop_receiver) = oneshot::channel();
-        let thread = Self { runtime: runtime.handle().clone(), _stop_sender: stop_sender };
-        std::thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(stop_receiver))?;
-        Ok(thread)
-    }
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fmt::{self, Write},
+    sync::atomic::AtomicU64,
     time::Duration,
 };
 
@@ -25,7 +26,11 @@ use prometheus_client::{
 };
 use serde::Serialize;
 
-use crate::{DiskSpace, volumes::Volumes};
+use crate::{
+    DiskSpace,
+    thread_times::{ThreadTimes, read_thread_times},
+    volumes::Volumes,
+};
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -189,6 +194,7 @@ impl Metrics {
         register_peers(&mut registry, &status.peers);
         register_flags(&mut registry, flags);
         register_volumes(&mut registry, volumes);
+        register_threads(&mut registry);
         registry.register(
             "reload_failed",
             "1 if the last reload of credentials failed",
@@ -337,6 +343,24 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
     for (name, &value) in &status.counters {
         counters.register(name.trim_end_matches("_total"), "A counter of the node", ConstCounter::new(value));
     }
+}
+
+fn register_threads(registry: &mut Registry) {
+    let times = read_thread_times();
+    let mut register = |name, help, get_time_ns: fn(&ThreadTimes) -> u64| {
+        let family = Family::<_, Counter<f64, AtomicU64>>::default();
+        for (thread, times) in &times {
+            family.get_or_create(&[("thread", thread.clone())]).inc_by(get_time_ns(times) as f64 / 1e9);
+        }
+        registry.register(name, help, family);
+    };
+    register("thread_busy_seconds", "CPU time of the threads with this name", |times| times.busy_ns);
+    register("thread_run_queue_seconds", "Time for which these threads waited for a core", |times| {
+        times.run_queue_ns
+    });
+    let counts =
+        times.iter().map(|(thread, times)| ([("thread", thread.clone())], times.thread_count.into()));
+    registry.register("threads", "The number of threads with this name", build_gauges(counts));
 }
 
 fn register_peers(registry: &mut Registry, peers: &[PeerStatus]) {

@@ -9,10 +9,12 @@ use std::{
 
 use anyhow::{Result, bail};
 use foldhash::HashMap;
-use meridel_api::{ApiHandle, Command, Reply};
+use meridel_api::{ApiHandle, Command, Reply, RuntimeThread};
 use meridel_keystore::HsmKey;
 use meridel_network::{Network, NetworkCounters, NetworkEvent};
-use meridel_replica::{FatalError, Interceptor, Now, Output, Replica, RequestId, Routed, StoreError, SyncId};
+use meridel_replica::{
+    FatalError, Interceptor, Now, Output, Replica, RequestId, Routed, StoreError, SyncId, VerificationResult,
+};
 use meridel_storage::DiskStore;
 use meridel_types::{
     BankId, MemberRecord, PublicKey, VotingKey,
@@ -21,7 +23,7 @@ use meridel_types::{
 use tokio::{sync::mpsc, task::coop};
 use tracing::warn;
 
-use crate::{clock::Clock, verifiers::Verifiers};
+use crate::{client_stage::ClientStage, clock::Clock, pool::Pool};
 
 /// Bounds how long clients can keep the loop from reading its peers.
 const COMMANDS_PER_TURN: usize = 256;
@@ -33,10 +35,12 @@ const MAX_PRECOMPUTED_MEMBERS: usize = 64;
 pub(crate) struct DriverParts {
     pub network: Network,
     pub api: ApiHandle,
+    pub clients: ClientStage,
+    /// `None` if the streams and the client stage run on the ordering thread.
+    pub stream_thread: Option<RuntimeThread>,
     pub replica: Replica<DiskStore>,
-    pub commands: mpsc::Receiver<Command>,
     pub syncs: mpsc::UnboundedReceiver<Result<SyncId, StoreError>>,
-    pub verifiers: Verifiers,
+    pub pool: Pool,
     pub clock: Clock,
     pub transport_key: PublicKey,
     pub hsm_keys: Vec<Arc<HsmKey>>,
@@ -46,6 +50,10 @@ pub(crate) struct DriverParts {
 pub(crate) struct Driver {
     parts: DriverParts,
     replies: HashMap<RequestId, Reply>,
+    responses: Vec<(Reply, Response)>,
+    /// The replica bounds its open jobs, and so this channel.
+    verification_sender: mpsc::UnboundedSender<VerificationResult>,
+    verifications: mpsc::UnboundedReceiver<VerificationResult>,
     /// When the replica must be polled next. Any input makes it 0.
     deadline_us: u64,
     events: Vec<NetworkEvent>,
@@ -54,7 +62,17 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub(crate) fn new(parts: DriverParts) -> Self {
-        Self { parts, replies: HashMap::default(), deadline_us: 0, events: Vec::new(), routed: Vec::new() }
+        let (verification_sender, verifications) = mpsc::unbounded_channel();
+        Self {
+            parts,
+            replies: HashMap::default(),
+            responses: Vec::new(),
+            verification_sender,
+            verifications,
+            deadline_us: 0,
+            events: Vec::new(),
+            routed: Vec::new(),
+        }
     }
 
     pub(crate) async fn run_until_failure(&mut self) -> anyhow::Error {
@@ -69,7 +87,7 @@ impl Driver {
         self.parts.network.poll_events(context, &mut self.events);
         let now = self.parts.clock.get_now();
         self.handle_syncs(context, now)?;
-        while let Poll::Ready(Some(result)) = self.parts.verifiers.results.poll_recv(context) {
+        while let Poll::Ready(Some(result)) = self.verifications.poll_recv(context) {
             self.parts.replica.handle_verified(now, result);
             self.deadline_us = 0;
         }
@@ -84,6 +102,7 @@ impl Driver {
             self.apply_outputs(now);
         }
         self.parts.network.flush_queues();
+        self.parts.clients.send_responses(std::mem::take(&mut self.responses));
         Ok(self.parts.clock.schedule_wake(context, self.deadline_us)?)
     }
 
@@ -118,28 +137,37 @@ impl Driver {
     }
 
     fn handle_commands(&mut self, context: &mut Context<'_>, now: Now) -> Result<()> {
-        for _ in 0..COMMANDS_PER_TURN {
-            match self.parts.commands.poll_recv(context) {
-                Poll::Pending => return Ok(()),
-                Poll::Ready(None) => bail!("the API has stopped"),
-                Poll::Ready(Some(Command::Call { id, request, reply })) => {
-                    reply.measure_work(|| self.parts.replica.handle_request(now, id, request));
-                    self.replies.insert(id, reply);
-                    self.deadline_us = 0;
-                }
-                Poll::Ready(Some(Command::Cancel { id })) => {
-                    if self.replies.remove(&id).is_some() {
-                        self.parts.replica.cancel_request(id);
-                    }
-                }
-            }
+        let mut command_count = 0;
+        while command_count < COMMANDS_PER_TURN {
+            let Poll::Ready(chunk) = self.parts.clients.chunks.poll_recv(context) else { return Ok(()) };
+            let Some(chunk) = chunk else { bail!("the API has stopped") };
+            command_count += chunk.len();
+            chunk.into_iter().for_each(|command| self.handle_command(now, command));
         }
         context.waker().wake_by_ref();
         Ok(())
     }
 
+    fn handle_command(&mut self, now: Now, command: Command) {
+        match command {
+            Command::Call { id, request, mut reply } => {
+                if let Err(error) = self.parts.api.dequeue_call(&mut reply) {
+                    return self.responses.push((reply, Response::Error(error)));
+                }
+                reply.measure_work(|| self.parts.replica.handle_request(now, id, request));
+                self.replies.insert(id, reply);
+                self.deadline_us = 0;
+            }
+            Command::Cancel { id } => {
+                if self.replies.remove(&id).is_some() {
+                    self.parts.replica.cancel_request(id);
+                }
+            }
+        }
+    }
+
     fn apply_outputs(&mut self, now: Now) {
-        let DriverParts { network, replica, interceptor, verifiers, hsm_keys, .. } = &mut self.parts;
+        let DriverParts { network, replica, interceptor, pool, hsm_keys, .. } = &mut self.parts;
         let mut newest_members = None;
         for output in replica.drain_outputs() {
             match (output, &mut *interceptor) {
@@ -159,12 +187,15 @@ impl Driver {
                     if let Some(interceptor) = interceptor {
                         interceptor.handle_response(now, &mut response);
                     }
-                    reply.send(response);
+                    self.responses.push((reply, response));
                 }
                 (Output::Throttle { bank, channel, duration_us }, _) => {
                     network.throttle_peer(bank, channel, Duration::from_micros(duration_us))
                 }
-                (Output::Verify(job), _) => verifiers.submit_job(job),
+                (Output::Verify(job), _) => {
+                    let sender = self.verification_sender.clone();
+                    pool.submit_job(move || _ = sender.send(job.run()));
+                }
                 (Output::Members(members), _) => newest_members = Some(members),
             }
         }
@@ -192,6 +223,10 @@ impl Driver {
         self.parts.network.set_members(&members, epoch, &mut self.events);
         precompute_tables(&members);
         self.parts.api.set_members(members);
+        // The replica checks no signature of a batch for which it has no room, which saves an overloaded small machine time.
+        if self.parts.stream_thread.is_some() {
+            self.parts.clients.set_preverifier(self.parts.replica.create_preverifier());
+        }
         self.handle_network_events(now);
     }
 }

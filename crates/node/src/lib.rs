@@ -1,14 +1,14 @@
 //! The runtime of a node: it connects the replica to the disk, the peers and the API.
 //!
-//! One thread runs the replica, the peer sockets and the API's streams, because a wake-up of another
-//! thread costs more than most messages do.
+//! docs/architecture.md describes its threads.
 
+mod client_stage;
 mod clock;
 mod config;
 mod driver;
 mod logging;
+mod pool;
 mod startup;
-mod verifiers;
 
 pub use config::*;
 pub use startup::run_node;

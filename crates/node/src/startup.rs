@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use meridel_api::{
-    ApiContext, COMMAND_CAPACITY, CredentialReloader, LogWriter, listen_for_reloads, start_api,
+    ApiContext, COMMAND_CAPACITY, CredentialReloader, LogWriter, RuntimeThread, listen_for_reloads, start_api,
 };
 use meridel_keystore::{FoundingRecord, read_genesis, read_node_keys};
 use meridel_network::Network;
@@ -12,6 +12,7 @@ use meridel_replica::{Interceptor, Replica, ReplicaConfig};
 use meridel_storage::DiskStore;
 use meridel_types::KeyHandle;
 use tokio::{
+    runtime::Handle,
     signal::unix::{SignalKind, signal},
     sync::{mpsc, oneshot},
 };
@@ -19,10 +20,11 @@ use tracing::{error, info, warn};
 
 use crate::{
     NodeConfig,
+    client_stage::ClientStage,
     clock::Clock,
     driver::{Driver, DriverParts},
     logging::install_subscriber,
-    verifiers::Verifiers,
+    pool::Pool,
 };
 
 /// File descriptors for the store, for spare peer handshakes, and for members that are admitted later.
@@ -30,6 +32,8 @@ const RESERVED_FILE_COUNT: u64 = 640;
 const API_LISTENER_COUNT: u64 = 2;
 /// For each member, two connections, and two handshakes in each direction.
 const FILES_PER_MEMBER: u64 = 6;
+/// With fewer cores, a stage on its own thread would only take the ordering thread's core.
+const MIN_STAGED_CORE_COUNT: usize = 4;
 /// `mi_option_purge_delay`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 /// Free memory returns to the kernel this often. With the default of 1 s, a busy node faults the same pages in again each second.
@@ -91,7 +95,7 @@ async fn run_until_signal(
         () = wait_for_signal() => return Ok(()),
         result = start_driver(config, interceptor) => result?,
     };
-    let (runtime, config_path) = (tokio::runtime::Handle::current(), config_path.to_owned());
+    let (runtime, config_path) = (Handle::current(), config_path.to_owned());
     // A credential file may be on a volume that hangs.
     let serve_reloads = move || {
         while let Some(reload) = reloads.blocking_recv() {
@@ -165,7 +169,13 @@ async fn start_driver(
     let (command_sender, commands) = mpsc::channel(COMMAND_CAPACITY);
     let context =
         ApiContext { genesis, bank, transport_key: keys.transport_key.clone(), commands: command_sender };
-    let api = start_api(config.api, context).await?;
+    let core_count = std::thread::available_parallelism()?.get();
+    let stream_thread = (core_count >= MIN_STAGED_CORE_COUNT).then(|| RuntimeThread::spawn("stream"));
+    let stream_thread = stream_thread.transpose().context("cannot start the stream thread")?;
+    let stream_runtime = stream_thread.as_ref().map_or_else(Handle::current, |thread| thread.runtime.clone());
+    let pool = Pool::start(core_count).context("cannot start the verifier threads")?;
+    let clients = ClientStage::start(&stream_runtime, commands, pool.clone());
+    let api = stream_runtime.spawn(start_api(config.api, context)).await??;
     api.watch_disk_space("data", data_directory.clone())?;
     archive_directory.into_iter().try_for_each(|directory| api.watch_disk_space("archive", directory))?;
     info!(
@@ -179,14 +189,14 @@ async fn start_driver(
     );
     let transport_key = keys.transport_key.get_public_key();
     let reloader = api.reloader.clone();
-    let verifiers = Verifiers::start().context("cannot start the verifier threads")?;
     let parts = DriverParts {
         network,
         api,
         replica,
-        commands,
+        clients,
+        stream_thread,
         syncs,
-        verifiers,
+        pool,
         clock,
         transport_key,
         hsm_keys,

@@ -8,6 +8,7 @@ mod ordering;
 mod overlay;
 mod peers;
 mod persistence;
+mod preverifier;
 mod queries;
 mod replica;
 mod state;
@@ -24,6 +25,7 @@ pub use message::*;
 pub use ordering::chain::BranchIndex;
 pub use peers::fragments::FragmentJoiner;
 pub use persistence::{encoded_entries::EncodedEntries, store::*};
+pub use preverifier::Preverifier;
 pub use replica::Replica;
 
 type Fallible<T = ()> = Result<T, FatalError>;

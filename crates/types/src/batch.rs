@@ -364,6 +364,8 @@ struct SignedBatchInner {
     is_within_limits: bool,
     signing_digest: OnceLock<Hash>,
     table_keys: OnceLock<(TableKeyHasher, Box<[TableKey]>)>,
+    /// A payment key, and whether it has authorized the batch.
+    signature_result: OnceLock<(PublicKey, bool)>,
 }
 
 impl SignedBatchInner {
@@ -384,6 +386,7 @@ impl SignedBatchInner {
             is_within_limits,
             signing_digest: OnceLock::new(),
             table_keys: OnceLock::new(),
+            signature_result: OnceLock::new(),
         }
     }
 
@@ -437,6 +440,16 @@ impl SignedBatch {
             ),
             signature: &delegation.signature,
         })
+    }
+
+    pub(crate) fn record_signature_result(&self, payment_key: &PreparedKey, is_authorized: bool) {
+        _ = self.0.signature_result.set((payment_key.get_public_key(), is_authorized));
+    }
+
+    /// Returns whether `payment_key` has authorized the batch, if that is recorded.
+    pub fn find_signature_result(&self, payment_key: &PreparedKey) -> Option<bool> {
+        let (checked_key, is_authorized) = self.0.signature_result.get()?;
+        (*checked_key == payment_key.get_public_key()).then_some(*is_authorized)
     }
 
     /// Only the first call hashes.

@@ -82,6 +82,10 @@ impl PreparedKey {
             .ok_or_else(|| ErrorCode::InvalidKey.with(format!("key {key} is not a curve point")))
     }
 
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.0.get_bytes())
+    }
+
     #[must_use]
     pub fn verify(&self, digest: &Hash, signature: &Signature) -> bool {
         find_invalid_signatures(&[SignatureCheck { key: self, digest: *digest, signature }]).is_empty()

@@ -18,8 +18,9 @@ use tokio::{
 use super::frames::FrameWriter;
 use crate::{
     Command, Reply, Shared,
+    access::Credentials,
     budget::Meter,
-    command::{allocate_call_id, build_timeout_error, call_node},
+    command::{QueueTicket, allocate_call_id, build_timeout_error, call_node},
     connection_table::ConnectionPermit,
     cost::STORAGE_RESPONSE_BYTES,
     memory::Reservation,
@@ -62,6 +63,7 @@ pub(super) struct Calls {
     pub(super) output: FrameWriter,
     pub(super) memory: Reservation,
     pub(super) meter: Option<Meter>,
+    pub(super) credentials: Credentials,
     /// Set while a storage query waits for the client's budget.
     pub(super) query_start_time: Option<Instant>,
 }
@@ -70,6 +72,7 @@ impl Calls {
     pub(super) fn new(
         shared: Arc<Shared>,
         permit: &Arc<ConnectionPermit>,
+        credentials: Credentials,
         response_sender: mpsc::UnboundedSender<(u64, Response)>,
     ) -> Self {
         let max_search_count = if permit.get_meter().is_some() { 1 } else { MAX_ACTIVE_STORAGE_QUERIES };
@@ -86,6 +89,7 @@ impl Calls {
             output: FrameWriter::default(),
             memory: permit.create_reservation(),
             meter: permit.get_meter(),
+            credentials,
             query_start_time: None,
         }
     }
@@ -134,7 +138,7 @@ impl Calls {
             call.deferred_request = Some(Box::new(request));
             self.deferred_ids.insert(call_id);
         } else {
-            self.push_call_command(call_id, request);
+            self.push_call_command(call_id, request, length);
         }
         self.calls.insert(call_id, call);
         self.call_ids.insert(client_id, call_id);
@@ -174,7 +178,7 @@ impl Calls {
             let call = self.calls.get_mut(&call_id).expect("a deferred call is in flight");
             call.reserved_count += STORAGE_RESPONSE_BYTES;
             let request = call.deferred_request.take().expect("a deferred call has its request");
-            self.push_call_command(call_id, *request);
+            self.push_call_command(call_id, *request, 0);
         }
     }
 
@@ -238,9 +242,12 @@ impl Calls {
         }
     }
 
-    fn push_call_command(&mut self, id: u64, request: Request) {
-        let reply =
-            Reply::for_stream(id, self.response_sender.clone()).with_meter(self.meter.as_ref(), &request);
+    fn push_call_command(&mut self, id: u64, request: Request, length: usize) {
+        let ticket =
+            QueueTicket::create(&self.permit, self.meter.is_some().then_some(&self.credentials), length);
+        let reply = Reply::for_stream(id, self.response_sender.clone())
+            .with_meter(self.meter.as_ref(), &request)
+            .with_ticket(ticket);
         self.commands.push_back(Command::Call { id, request, reply });
     }
 

@@ -26,7 +26,7 @@ use crate::{
     metrics::Interface,
 };
 
-/// After this many frames, the other streams and the replica get their turn.
+/// After this many frames, the other tasks of the thread get their turn.
 const FRAMES_PER_TURN: usize = 128;
 /// Fewer for another member, whose requests are charged in full only once the replica has seen them.
 const METERED_FRAMES_PER_TURN: usize = 8;
@@ -55,7 +55,6 @@ pub(super) struct Connection {
     reader: ReadHalf<Box<dyn Transport>>,
     writer: WriteHalf<Box<dyn Transport>>,
     permit: Arc<ConnectionPermit>,
-    credentials: Credentials,
     role: Role,
     /// Set while input waits for the client's budget.
     resume_time: Option<Instant>,
@@ -79,12 +78,11 @@ impl Connection {
         let (reader, writer) = tokio::io::split(transport);
         let (response_sender, responses) = mpsc::unbounded_channel();
         Self {
-            calls: Calls::new(Arc::clone(&shared), &permit, response_sender),
+            calls: Calls::new(Arc::clone(&shared), &permit, credentials, response_sender),
             shared,
             reader,
             writer,
             permit,
-            credentials,
             role: Role::Anonymous,
             resume_time: None,
             input: FrameReader::default(),
@@ -169,7 +167,7 @@ impl Connection {
     }
 
     fn update_role(&mut self) -> Result<(), Error> {
-        self.role = self.shared.check_credentials(&self.credentials, Role::Client)?.role;
+        self.role = self.shared.check_credentials(&self.calls.credentials, Role::Client)?.role;
         Ok(())
     }
 
@@ -230,7 +228,7 @@ impl Connection {
             }
             Input::Frame { frame: ClientFrame::Cancel { id }, .. } => self.calls.cancel_request(id),
             Input::Frame { frame: ClientFrame::Authenticate { operator_token }, .. } => {
-                self.credentials.token = Some(TokenDigest::new(&operator_token));
+                self.calls.credentials.token = Some(TokenDigest::new(&operator_token));
                 self.update_role()?;
             }
         }

@@ -1,4 +1,4 @@
-//! The pipelined binary stream. It runs on the replica's thread, so that a request crosses no thread.
+//! The pipelined binary stream.
 
 mod calls;
 mod connection;
@@ -36,7 +36,7 @@ const MAX_AUTHENTICATE_BYTES: usize = 512;
 #[derive(Clone)]
 pub(crate) struct StreamTls {
     pub(crate) acceptor: TlsAcceptor,
-    /// Handshakes run here, so that a client without credentials costs the replica's thread only an accept.
+    /// Handshakes run here, so that a client without credentials costs the streams' thread only an accept.
     pub(crate) handshake_runtime: Handle,
 }
 

@@ -5,5 +5,6 @@ mod certificates;
 mod fixture;
 mod http;
 mod limits;
+mod queue;
 mod retries;
 mod stream;

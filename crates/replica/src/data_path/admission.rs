@@ -6,7 +6,7 @@ use meridel_types::{
 };
 
 use crate::{
-    Channel, Fallible, Replica, RequestId, SizeClass, Store, Work,
+    Channel, Fallible, Preverifier, Replica, RequestId, SizeClass, Store, Work,
     data_path::{
         carrier::{SenderRole, SkipCause},
         inline_work::{Duty, compute_debtor_key},
@@ -149,6 +149,11 @@ impl<S: Store> Replica<S> {
     /// Returns the indexes of the batches that their debtor's payment key did not sign.
     pub(crate) fn find_forged_batches(&self, batches: &[&SignedBatch]) -> Vec<usize> {
         find_forged_batches(&self.chain.ledger, batches.iter().copied())
+    }
+
+    /// The result has the payment keys of this epoch.
+    pub fn create_preverifier(&self) -> Preverifier {
+        Preverifier::new(self.chain.ledger.clone(), self.store.get_key_hasher())
     }
 
     fn get_sender_role(&self, bank: BankId) -> SenderRole {

@@ -69,6 +69,10 @@ pub mod ed25519 {
             decode_word(key).map(Self)
         }
 
+        pub fn get_bytes(&self) -> [u8; 32] {
+            encode_word(self.0)
+        }
+
         pub fn verify_without_table(&self, digest: &Hash, signature: &[u8; 64]) -> bool {
             encode_word(compute_checksum(self.0, digest)) == *signature
         }

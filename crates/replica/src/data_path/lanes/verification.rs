@@ -1,7 +1,7 @@
 //! Decodes, hashes and verifies lane data. A job needs nothing of the replica, so any thread can run it.
 
 use meridel_ledger::Ledger;
-use meridel_types::{Hash, SignedBatch, TableKeyHasher, find_invalid_signatures};
+use meridel_types::{Hash, SignedBatch, TableKeyHasher};
 
 use super::lane::extend_hash;
 use crate::{LaneId, SizeClass};
@@ -31,23 +31,10 @@ pub struct VerificationResult {
 
 /// Returns the ascending indexes of the batches that their debtor's payment key did not sign.
 pub(crate) fn find_forged_batches<'a>(
-    ledger: &Ledger,
+    ledger: &'a Ledger,
     batches: impl Iterator<Item = &'a SignedBatch>,
 ) -> Vec<usize> {
-    let (mut checks, mut checked_indexes, mut forged) = (Vec::new(), Vec::new(), Vec::new());
-    for (index, batch) in batches.enumerate() {
-        let Some(check) =
-            ledger.find_payment_key(batch.debtor).and_then(|key| batch.build_signature_check(key))
-        else {
-            forged.push(index);
-            continue;
-        };
-        checks.push(check);
-        checked_indexes.push(index);
-    }
-    forged.extend(find_invalid_signatures(&checks).into_iter().map(|index| checked_indexes[index]));
-    forged.sort_unstable();
-    forged
+    meridel_types::find_forged_batches(batches, |debtor| ledger.find_payment_key(debtor))
 }
 
 impl VerificationJob {

@@ -55,7 +55,7 @@ impl Verifier {
         Some(Self(Arc::new(VerifierInner { key, miss_count: AtomicU32::new(0) })))
     }
 
-    fn get_bytes(&self) -> [u8; 32] {
+    pub fn get_bytes(&self) -> [u8; 32] {
         self.0.key.into()
     }
 
