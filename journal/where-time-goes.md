@@ -5,3 +5,46 @@
 On 31 machines of 8 cores at five sites, 0.4.0 has a p99 of 727 ms at 20,000 batches/s and ends at 34,400, while a node uses under 1.5 cores. Four voters on one machine carry twice that. Which stage waits, for what, and on which machines?
 
 One machine of 32 cores cannot answer this. With builds beside them, its 31 nodes had a p50 of 188 to 217 ms at 2,000 batches/s, and collapsed at 10,000: they share the cores and one disk, and their packets cross no network. The question concerns the differences between machines, so it needs all 31, at the size of the target.
+
+### Method
+
+Commit e069bbc, which has the speed of 0.4.0. 31 virtual machines of 8 AMD EPYC cores without IFMA, at five sites with 30 ms of round trip, each with its bank's node and load process (`meridel-lab bench --cluster --banks`). Batches have 10 transfers, and the largest bank sends 25%. One run at each rate: 35, 15 and 12 s; the last with `--drop-refused`. No run had a violation or an unanswered batch.
+Software tunnels carry the traffic on the machines' own cores. Stages come from the nodes' `block timeline` lines, with clocks aligned by the shortest of 12 round trips (drift under 1 ms). Processor and disk time come from /proc. Execution ran inline, so its time is part of the prepare stage.
+
+**The limit of latency** is 63 ms: four delays of 15 ms (to the leader, the block, two rounds of votes), and one sync of 2.6 ms. **The limit of the rate** is about 210,000 batches/s: a node spent 33 us on each further batch, and has 7 cores beside the tunnels and the blocks' fixed cost.
+
+### Result (ms)
+
+| Offered batches/s | 2,000 | 20,000 | 40,000 |
+|---|---|---|---|
+| Receipts each second | 2,001 | 19,847 | 30,608; 3% refused |
+| p50 / p99, against the limit of 63 | 83 / 131 | 91 / 176 | 207 / 4,231 |
+| Jolteon, p50 / p99 | 119 / 174 | 130 / 207 | 152 / 598 at 100,000 |
+| **A typical batch**, in its node: outbox, proposal, data, prepare, sync, commit | 0, 38, 0, 17, 3, 23 | 0, 42, 1, 20, 3, 23 | 1, **119**, 2, 31, 7, 21 |
+| The slowest 1%, the same | 1, **76**, 26, 17, 15, 13 | **71**, **84**, 3, 33, 6, 19 | **396**, **230**, 9, 84, 25, 2 |
+| The limit, the same | 0, 30, 0, 15, 3, 15 | | |
+| **The median block**, after its proposal, at half / 90% / the last of the machines: received | 16 / 17 / 28 | 17 / 18 / 20 | 21 / 23 / never |
+| All its batches held | 16 / 17 / 37 | 18 / 19 / 36 | 22 / 29 / never |
+| Prepared | 33 / 35 / 49 | 36 / 37 / 47 | 45 / 50 / never |
+| Synced | 35 / 41 / 71 | 39 / 41 / 69 | 49 / 62 / never |
+| Committed | 59 / 61 / 74 | 62 / 63 / 71 | 71 / 77 / never |
+| **Computing:** the node's cores, on the median / the busiest machine | 0.35 / 0.46 | 0.94 / 1.22 | 1.37 / 1.82 |
+| Of that, the ordering thread | 0.31 / 0.41 | 0.53 / **0.86** | 0.65 / **0.91** |
+| **Sending:** that thread's time in the kernel; the cores outside node and load, mostly tunnels | 0.06; 0.6 | 0.08; 0.65 | 0.10; 0.65 |
+| Mbit/s sent, median / busiest | 12 / 53 | 85 / 177 | 163 / 235 |
+| **Disk:** share of the time busy, median / slowest; MB/s | 14% / 71%; 7 | 18% / 73%; 33 | 14% / 61%; 60 |
+| **Waiting:** the share of the median machine's cores that did no work | 88% | 79% | 73% |
+| Cores that the host withheld (steal), median / worst machine | 0.1 / 4.4 | 0.1 / 4.3 | 0.1 / 4.9 |
+
+The samples of the slowest 1% lack the batches of a node that had fallen behind. Jolteon (082d36d, built outside this repository) had its store in memory, `TCP_NODELAY`, 512-byte requests from a Poisson thread inside each node, and a batch delay of 2 ms at 2,000 and 20 ms above. Its time ends at the own node's commit. Up to 0.2% of its requests committed twice.
+
+### Why the last were last
+
+- **A slower machine, nearly always.** In each run one to three machines had 2 to 5 cores of steal and syncs of 40 to 55 ms. The worst was last in 72 to 96% of the blocks at the two lower rates. Which machine it was changed between runs.
+- The quorum hides such a voter: 90% of the machines commit within 2 ms of the median. But it does not hide it as **an entry node** (p99 498 ms against 112), and it is still a candidate **carrier and leader**.
+- At 40,000 one such node fell behind in the first second, and never caught up. Its bank had a p99 of 5.6 s.
+- **More work:** the largest bank's node has an ordering thread at 0.86 already at 20,000. At 40,000 it handed 91,391 batches to other lanes, and its p99 was 2.1 s against 320 ms.
+
+### What follows
+
+Machines mostly wait. At 40,000 a block still commits 71 ms after its proposal, but a batch needs 119 ms to reach one, where 30 would do. So in order: the windows and handoffs before the block; the largest bank's ordering thread; catch-up; and routes around slow machines. At 2,000, the 20 ms above the limit are 8 ms of waiting for a block and 8 ms in which commit votes wait for a packet.
