@@ -23,7 +23,7 @@ pub struct ExecutedBlock {
     pub ledger: Ledger,
     pub entries: Vec<ExecutedEntry>,
     /// The block's writes to the duplicate table.
-    pub records: BatchRecords,
+    pub records: Arc<BatchRecords>,
     /// True if an entry is a conflict that [`Execution::apply_item`] refuses as a retry. A voter votes
     /// for no such block, but follows one that is certified.
     pub has_displaced_retry: bool,
@@ -33,6 +33,7 @@ pub struct ExecutedBlock {
 #[derive(Debug)]
 pub struct Execution {
     block: ExecutedBlock,
+    records: BatchRecords,
     /// The content hashes of batches whose id and UETRs have no record as of the parent.
     absent_batches: HashSet<Hash>,
 }
@@ -42,10 +43,10 @@ impl Execution {
         let block = ExecutedBlock {
             ledger: parent.clone(),
             entries: Vec::new(),
-            records: BatchRecords::default(),
+            records: Arc::default(),
             has_displaced_retry: false,
         };
-        Self { block, absent_batches: HashSet::default() }
+        Self { block, records: BatchRecords::default(), absent_batches: HashSet::default() }
     }
 
     /// Looks up the batches that will be applied all at once, so that the cache misses overlap. It changes
@@ -67,7 +68,7 @@ impl Execution {
         // A few new batches may not have been recognized.
         let batch_count = absent.len() + absent.len() / 16;
         self.block.entries.reserve(batch_count);
-        self.block.records.reserve(batch_count, uetr_count);
+        self.records.reserve(batch_count, uetr_count);
         self.absent_batches.extend(absent.iter().map(|batch| batch.get_content_hash()));
     }
 
@@ -132,7 +133,8 @@ impl Execution {
         index: &I,
         displaced_retries: DisplacedRetries,
     ) -> Result<Result<(), Unorderable>, I::Error> {
-        let ExecutedBlock { ledger, records, has_displaced_retry, .. } = &mut self.block;
+        let (ExecutedBlock { ledger, has_displaced_retry, .. }, records) =
+            (&mut self.block, &mut self.records);
         if let Err(error) = ledger.rules.check_item(item) {
             return Ok(Err(error.into()));
         }
@@ -177,7 +179,7 @@ impl Execution {
     }
 
     fn append_entry(&mut self, body: EntryBody, previous: Option<BatchRecord>) {
-        let ExecutedBlock { ledger, entries, records, .. } = &mut self.block;
+        let (ExecutedBlock { ledger, entries, .. }, records) = (&mut self.block, &mut self.records);
         let entry = Entry { epoch: ledger.membership.get_epoch(), time_ms: ledger.time_ms, body };
         let executed = ExecutedEntry::new(entry, ledger.get_size(), previous);
         ledger.frontier.push(executed.leaf_hash);
@@ -186,7 +188,7 @@ impl Execution {
     }
 
     pub fn finish(self) -> ExecutedBlock {
-        let mut block = self.block;
+        let mut block = ExecutedBlock { records: Arc::new(self.records), ..self.block };
         if !block.entries.is_empty() {
             block.ledger.account_tree = Arc::new(block.ledger.accounts.build_tree());
         }

@@ -1,6 +1,10 @@
 //! The duplicate table as execution sees it: the batch ids and the UETRs that are taken.
 
-use std::{convert::Infallible, hash::BuildHasher, sync::LazyLock};
+use std::{
+    convert::Infallible,
+    hash::BuildHasher,
+    sync::{Arc, LazyLock},
+};
 
 use foldhash::{HashMap, fast::RandomState};
 use hashbrown::HashTable;
@@ -83,12 +87,12 @@ impl BatchRecords {
     }
 
     /// Adds the records of later entries.
-    pub fn extend(&mut self, later: Self) {
-        self.batches.extend(later.batches);
+    pub fn extend(&mut self, later: Arc<Self>) {
+        self.batches.extend(&later.batches);
         // A reverted transfer leaves an end day of 0, which must not replace an earlier record.
         later
             .uetrs
-            .into_iter()
+            .iter()
             .filter(|record| record.end_day > 0)
             .for_each(|record| _ = self.replace_uetr(record.to_key(), record.end_day));
     }

@@ -23,7 +23,7 @@ use meridel_types::{
 use tokio::{sync::mpsc, task::coop};
 use tracing::warn;
 
-use crate::{client_stage::ClientStage, clock::Clock, pool::Pool};
+use crate::{client_stage::ClientStage, clock::Clock, executor::Executor, pool::Pool};
 
 /// Bounds how long clients can keep the loop from reading its peers.
 const COMMANDS_PER_TURN: usize = 256;
@@ -41,6 +41,8 @@ pub(crate) struct DriverParts {
     pub replica: Replica<DiskStore>,
     pub syncs: mpsc::UnboundedReceiver<Result<SyncId, StoreError>>,
     pub pool: Pool,
+    /// `None` if the replica executes every block itself.
+    pub executor: Option<Executor>,
     pub clock: Clock,
     pub transport_key: PublicKey,
     pub hsm_keys: Vec<Arc<HsmKey>>,
@@ -89,6 +91,12 @@ impl Driver {
         self.handle_syncs(context, now)?;
         while let Poll::Ready(Some(result)) = self.verifications.poll_recv(context) {
             self.parts.replica.handle_verified(now, result);
+            self.deadline_us = 0;
+        }
+        while let Some(result) =
+            self.parts.executor.as_mut().and_then(|executor| executor.poll_result(context))
+        {
+            self.parts.replica.handle_executed(now, result);
             self.deadline_us = 0;
         }
         self.handle_network_events(now);
@@ -167,7 +175,7 @@ impl Driver {
     }
 
     fn apply_outputs(&mut self, now: Now) {
-        let DriverParts { network, replica, interceptor, pool, hsm_keys, .. } = &mut self.parts;
+        let DriverParts { network, replica, interceptor, pool, executor, hsm_keys, .. } = &mut self.parts;
         let mut newest_members = None;
         for output in replica.drain_outputs() {
             match (output, &mut *interceptor) {
@@ -196,6 +204,10 @@ impl Driver {
                     let sender = self.verification_sender.clone();
                     pool.submit_job(move || _ = sender.send(job.run()));
                 }
+                (Output::Execute(job), _) => executor
+                    .as_ref()
+                    .expect("min_execution_job_bytes is set only with an executor")
+                    .submit_job(job),
                 (Output::Members(members), _) => newest_members = Some(members),
             }
         }

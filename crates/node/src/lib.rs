@@ -6,6 +6,7 @@ mod client_stage;
 mod clock;
 mod config;
 mod driver;
+mod executor;
 mod logging;
 mod pool;
 mod startup;

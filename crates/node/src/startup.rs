@@ -23,6 +23,7 @@ use crate::{
     client_stage::ClientStage,
     clock::Clock,
     driver::{Driver, DriverParts},
+    executor::{Executor, MIN_JOB_BYTES},
     logging::install_subscriber,
     pool::Pool,
 };
@@ -153,6 +154,10 @@ async fn start_driver(
         .await?
         .with_context(|| format!("cannot open the data directory {}", data_directory.display()))?;
     let clock = Clock::new()?;
+    let core_count = std::thread::available_parallelism()?.get();
+    let executor = (core_count >= MIN_STAGED_CORE_COUNT).then(|| Executor::start(store.get_table_reader()));
+    let executor = executor.transpose().context("cannot start the executor thread")?;
+    config.replica.min_execution_job_bytes = executor.as_ref().map(|_| MIN_JOB_BYTES);
     let replica_config = ReplicaConfig {
         genesis: Arc::clone(&genesis),
         bank,
@@ -169,7 +174,6 @@ async fn start_driver(
     let (command_sender, commands) = mpsc::channel(COMMAND_CAPACITY);
     let context =
         ApiContext { genesis, bank, transport_key: keys.transport_key.clone(), commands: command_sender };
-    let core_count = std::thread::available_parallelism()?.get();
     let stream_thread = (core_count >= MIN_STAGED_CORE_COUNT).then(|| RuntimeThread::spawn("stream"));
     let stream_thread = stream_thread.transpose().context("cannot start the stream thread")?;
     let stream_runtime = stream_thread.as_ref().map_or_else(Handle::current, |thread| thread.runtime.clone());
@@ -197,6 +201,7 @@ async fn start_driver(
         stream_thread,
         syncs,
         pool,
+        executor,
         clock,
         transport_key,
         hsm_keys,

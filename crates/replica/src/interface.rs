@@ -7,7 +7,7 @@ use meridel_types::{
     api::{NodeStatus, Response},
 };
 
-use crate::{Channel, Message, StoreError, VerificationJob, VoteRouting};
+use crate::{Channel, ExecutionJob, Message, StoreError, VerificationJob, VoteRouting};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -40,6 +40,9 @@ pub enum Output {
     },
     /// The driver runs the job on any thread, and passes its result to `Replica::handle_verified`.
     Verify(VerificationJob),
+    /// The driver runs these jobs in order on any thread, and passes their results to `Replica::handle_executed`
+    /// in order. At most 16 are outstanding.
+    Execute(Box<ExecutionJob>),
     /// The banks to connect to and to accept, at the start, after each epoch boundary, and while one is overdue.
     Members(Arc<Vec<MemberRecord>>),
 }
@@ -84,6 +87,10 @@ pub struct Settings {
     pub target_block_bytes: usize,
     /// A starting peer that lacks at least this many entries gets a snapshot. An epoch counts as 100 more.
     pub snapshot_distance: u64,
+    /// A block with at least this many bytes of ranges executes as an [`Output::Execute`]. With `None`, the
+    /// replica executes every block itself. The driver sets it.
+    #[serde(skip)]
+    pub min_execution_job_bytes: Option<u64>,
 }
 
 impl Default for Settings {
@@ -98,6 +105,7 @@ impl Default for Settings {
             relay_count: None,
             target_block_bytes: 1 << 20,
             snapshot_distance: 20_000,
+            min_execution_job_bytes: None,
         }
     }
 }

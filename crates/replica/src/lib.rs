@@ -20,6 +20,7 @@ pub use data_path::{
     lanes::{VerificationJob, VerificationResult, compute_checksum, extend_hash},
     staging::compute_batch_hash,
 };
+pub use execution::{ExecutionJob, ExecutionResult};
 pub use interface::*;
 pub use message::*;
 pub use ordering::chain::BranchIndex;

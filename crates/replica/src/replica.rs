@@ -7,8 +7,8 @@ use meridel_ledger::Ledger;
 use meridel_types::{BankId, Hash, Nonce, StatementKind, api::Request};
 
 use crate::{
-    Channel, Fallible, FatalError, Message, Now, Output, Progress, Recovered, ReplicaConfig, RequestId,
-    Store, SyncId, VerificationResult,
+    Channel, ExecutionResult, Fallible, FatalError, Message, Now, Output, Progress, Recovered, ReplicaConfig,
+    RequestId, Store, SyncId, VerificationResult,
     data_path::{
         admission::Admission,
         carrier::Carrier,
@@ -20,6 +20,7 @@ use crate::{
         pulls::Pulls,
         staging::{MAX_UNSTAGED_BATCH_BYTES, Staging},
     },
+    execution::Executor,
     ordering::{chain::Chain, deferred::Deferred, monitor::Monitor},
     peers::{Peers, health::Health},
     persistence::log::LogState,
@@ -58,6 +59,7 @@ pub struct Replica<S> {
     pub(crate) store: S,
     pub(crate) now: Now,
     pub(crate) chain: Chain,
+    pub(crate) executor: Executor,
     pub(crate) epoch: EpochState,
     pub(crate) view: ViewState,
     pub(crate) log: LogState,
@@ -124,6 +126,7 @@ impl<S: Store> Replica<S> {
             store,
             now,
             chain: Chain::new(ledger, genesis),
+            executor: Executor::default(),
             epoch,
             log: LogState::default(),
             recovery: Recovery::default(),
@@ -220,6 +223,10 @@ impl<S: Store> Replica<S> {
             replica.finish_verification(result);
             Ok(())
         });
+    }
+
+    pub fn handle_executed(&mut self, now: Now, result: ExecutionResult) {
+        self.run_step(now, |replica| replica.finish_execution(result).map(drop));
     }
 
     /// Leads to at most one response, which may never come: the driver times out and cancels.

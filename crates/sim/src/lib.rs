@@ -9,6 +9,7 @@ mod checker;
 mod client;
 mod cluster;
 mod coverage;
+mod execution_jobs;
 mod faults;
 mod items;
 mod keys;

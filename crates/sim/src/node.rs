@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use meridel_replica::{
-    FatalError, Interceptor, Message, Now, Output, Replica, ReplicaConfig, RequestId, Routed, Settings,
-    SyncId, VerificationJob,
+    ExecutionJob, ExecutionResult, FatalError, Interceptor, Message, Now, Output, Replica, ReplicaConfig,
+    RequestId, Routed, Settings, SyncId, VerificationJob,
 };
 use meridel_types::{BankId, api::Request};
 use rand::RngExt;
 
 use crate::{
-    Capacity, Check, Cluster, Mark, MemoryStore, Trigger, Usage, Violation, get_bank, get_secrets,
+    Capacity, Check, Cluster, Mark, MemoryStore, Trigger, Usage, Violation,
+    execution_jobs::JobDelay,
+    get_bank, get_secrets,
     keys::KEY_GENERATION_COUNT,
     processor::{MESSAGE_NS, Processor, TURN_NS},
     store::{INJECTED_FAILURE, PendingWrite, StoreState},
@@ -44,6 +46,8 @@ pub(crate) enum Input {
     CheckpointWritten,
     /// It runs on the node's one processor, in a later turn.
     Verify(VerificationJob),
+    Execute(Box<ExecutionJob>),
+    Executed(Box<ExecutionResult>),
     Request {
         id: RequestId,
         request: Request,
@@ -94,6 +98,7 @@ pub(crate) struct Node {
     pub traffic: Option<Traffic>,
     pub interface: Interface,
     pub processor: Processor,
+    pub job_delay: JobDelay,
     /// The number of entries and of links on the disk that the checker has seen.
     checked_counts: (usize, usize),
 }
@@ -124,6 +129,7 @@ impl Cluster {
             traffic: None,
             interface: Interface::default(),
             processor: Processor::default(),
+            job_delay: JobDelay::default(),
             checked_counts: (0, 0),
         });
         self.add_links();
@@ -344,6 +350,10 @@ impl Cluster {
             Input::Verify(job) => {
                 self.call_replica(node, |replica, now| replica.handle_verified(now, job.run()))
             }
+            Input::Execute(job) => self.run_execution_job(node, job),
+            Input::Executed(result) => {
+                self.call_replica(node, |replica, now| replica.handle_executed(now, *result))
+            }
             Input::CheckpointWritten => self.nodes[node].store.0.borrow_mut().disk.complete_checkpoint(),
             Input::Request { id, request } => {
                 self.call_replica(node, |replica, now| replica.handle_request(now, id, request))
@@ -518,6 +528,7 @@ impl Cluster {
                 let time_us = self.get_turn_time_us(node) + self.draw_delay(self.config.max_poll_delay_us);
                 self.schedule_input(time_us, node, Input::Verify(job));
             }
+            Output::Execute(job) => self.schedule_job_step(node, Input::Execute(job)),
             Output::Members(members) => {
                 let mut is_member = vec![false; self.config.get_bank_count()];
                 for record in members.iter() {

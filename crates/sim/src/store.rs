@@ -6,7 +6,7 @@ use std::{cell::RefCell, collections::BTreeSet, ops::Range, rc::Rc};
 
 use meridel_replica::{
     Checkpoint, DuplicateTable, EncodedEntries, History, Recovered, RepairStep, StoreError, StoredRange,
-    SyncId, WriteAheadLog,
+    SyncId, TableReader, WriteAheadLog,
 };
 use meridel_types::{
     BankId, BatchKey, BatchRecord, DAY_MS, Entry, EpochLink, ExecutedEntry, Hash, SignedBatch, Uetr,
@@ -455,7 +455,7 @@ impl History for MemoryStore {
     }
 }
 
-impl DuplicateTable for MemoryStore {
+impl TableReader for MemoryStore {
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
         let StoreState { disk, is_deleting_expired_records, .. } = &*self.0.borrow();
         let dead_record = disk
@@ -496,7 +496,9 @@ impl DuplicateTable for MemoryStore {
         };
         batches.iter().map(is_absent).collect()
     }
+}
 
+impl DuplicateTable for MemoryStore {
     fn complete_table(&mut self) -> Result<(), StoreError> {
         let disk = &mut self.0.borrow_mut().disk;
         disk.is_table_damaged &= !disk.damaged.is_empty();

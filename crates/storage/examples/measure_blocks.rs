@@ -126,7 +126,8 @@ fn measure_blocks(arguments: &Arguments) -> Result<()> {
 
         let payload = Payload { items, read_markers: Vec::new() };
         let records = branch.iter().rev().map(|(_, block): &(_, ExecutedBlock)| &block.records);
-        let (mut execution, table) = (Execution::new(&ledger), BranchIndex::new(records.collect(), &store));
+        let (mut execution, table) =
+            (Execution::new(&ledger), BranchIndex::new(records.map(Arc::as_ref).collect(), &store));
         execution.screen_batches(payload.items.iter().filter_map(Item::as_batch), &table);
         execution.advance_time(TEST_TIME_MS + index as u64);
         for item in &payload.items {

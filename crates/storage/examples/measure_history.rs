@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use meridel_replica::{Checkpoint, DuplicateTable, History, Recovered, WriteAheadLog};
+use meridel_replica::{Checkpoint, History, Recovered, TableReader, WriteAheadLog};
 use meridel_storage::{DiskStore, StoreOptions};
 use meridel_types::{
     merkle::{Frontier, ProofSource, compute_path_root},

@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use meridel_replica::{Checkpoint, DuplicateTable, History, WriteAheadLog};
+use meridel_replica::{Checkpoint, History, TableReader, WriteAheadLog};
 use meridel_storage::{DiskStore, StoreOptions};
 use meridel_types::{
     testing::{TEST_TIME_MS, TestConsortium},

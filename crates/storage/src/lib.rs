@@ -20,6 +20,7 @@ mod recovery;
 mod snapshot;
 mod store;
 mod table;
+mod table_reader;
 mod upgrade;
 mod verify;
 mod write_barrier;
@@ -35,3 +36,4 @@ pub use write_barrier::wait_for_log_writes;
 
 #[cfg(test)]
 mod tests;
+pub use table_reader::DiskTableReader;

@@ -10,7 +10,7 @@ use std::{
 
 use meridel_replica::{
     Checkpoint, DuplicateTable, EncodedEntries, Recovered, RepairStep, StoreError, StoredRange, SyncId,
-    WriteAheadLog,
+    TableReader, WriteAheadLog,
 };
 use meridel_types::{
     BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, SignedBatch, TableKeyHasher, Uetr,
@@ -31,6 +31,7 @@ use crate::{
     manifest::{Identity, MANIFEST_NAME},
     recovery::{Recovery, initialize_store, recover_store},
     table::{Frozen, Table, get_day},
+    table_reader::DiskTableReader,
     write_barrier::WriteBarrier,
 };
 
@@ -69,6 +70,7 @@ pub struct DiskStore {
     scrubber: Arc<Scrubber>,
     history_read_time: Cell<Duration>,
     table: Table,
+    table_reader: DiskTableReader,
     pending_rebuild: Option<PendingRebuild>,
     /// A reading that the archive's timeout has interrupted, and its next position.
     interrupted_read: Option<(WindowRead, u64)>,
@@ -238,6 +240,7 @@ impl DiskStore {
         let store = Self {
             root: root.clone(),
             _maintenance: health.spawn("store-write", move || maintenance.run())?,
+            table_reader: DiskTableReader::new(table.get_shared(), &health, unindexed_window.is_none()),
             health,
             checkpoint_interval_bytes: options.checkpoint_interval_bytes,
             checkpoint_threshold: apply_jitter(options.checkpoint_interval_bytes),
@@ -296,9 +299,9 @@ impl DiskStore {
         result
     }
 
-    fn check_table(&self) -> Result<(), StoreError> {
-        let message = "the duplicate table waits for the repair of a damaged page";
-        self.pending_rebuild.map_or(self.health.check(), |_| Err(StoreError::Missing(message.into())))
+    /// Returns a handle through which other threads read the duplicate table.
+    pub fn get_table_reader(&self) -> DiskTableReader {
+        self.table_reader.clone()
     }
 
     fn index_entries(&mut self, first_position: u64, day: u32) -> Result<(), StoreError> {
@@ -371,7 +374,7 @@ impl WriteAheadLog for DiskStore {
     }
 
     fn write_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), StoreError> {
-        self.check_table()?;
+        self.table_reader.check_table()?;
         let (size, link_count) = (self.history.get_size(), self.history.get_link_count());
         if (checkpoint.ledger_size, checkpoint.epoch) != (size, link_count) {
             return Err(StoreError::Failed(format!(
@@ -403,7 +406,7 @@ impl WriteAheadLog for DiskStore {
 
 impl meridel_replica::History for DiskStore {
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
-        self.check_table()?;
+        self.table_reader.check_table()?;
         self.table.apply(self.history.get_size(), entries);
         entries.iter().for_each(|entry| self.history.append_entry(entry));
         let byte_count: usize = entries.iter().map(|entry| entry.encoded.len()).sum();
@@ -512,10 +515,9 @@ impl meridel_replica::History for DiskStore {
     }
 }
 
-impl DuplicateTable for DiskStore {
+impl TableReader for DiskStore {
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
-        self.check_table()?;
-        self.run_read(|| self.table.find(key))
+        self.table_reader.find_batch_record(key)
     }
 
     fn find_settled_uetrs(
@@ -524,18 +526,15 @@ impl DuplicateTable for DiskStore {
         uetrs: &[Uetr],
         time_ms: u64,
     ) -> Result<Vec<bool>, StoreError> {
-        self.check_table()?;
-        self.run_read(|| self.table.find_uetrs(debtor, uetrs, time_ms))
+        self.table_reader.find_settled_uetrs(debtor, uetrs, time_ms)
     }
 
     fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
-        if self.pending_rebuild.is_some() {
-            vec![false; batches.len()]
-        } else {
-            self.table.screen_batches(batches)
-        }
+        self.table_reader.screen_batches(batches)
     }
+}
 
+impl DuplicateTable for DiskStore {
     fn get_key_hasher(&self) -> Option<TableKeyHasher> {
         Some(self.table.get_hasher())
     }
@@ -552,6 +551,7 @@ impl DuplicateTable for DiskStore {
         result?;
         self.index_entries(rebuild.first_position, rebuild.day)?;
         self.pending_rebuild = None;
+        self.table_reader.mark_complete();
         Ok(())
     }
 

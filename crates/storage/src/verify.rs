@@ -136,13 +136,15 @@ fn verify_part(
 fn verify_records(table: &Table, entry: &Entry, position: u64) -> Result<()> {
     let time_ms = u64::from(table.get_day()) * DAY_MS;
     for (key, record) in derive_index_updates(entry, position, None).into_iter().flatten() {
-        if record.is_live(time_ms) && table.find(&key)?.is_none_or(|found| found.end_day < record.end_day) {
+        if record.is_live(time_ms)
+            && table.get_shared().find_record(&key)?.is_none_or(|found| found.end_day < record.end_day)
+        {
             return Err(Error::Failed(format!("the duplicate table lacks the record of entry {position}")));
         }
     }
     let last_time_ms = u64::from(compute_uetr_end_day(entry.time_ms)) * DAY_MS - 1;
     for (debtor, uetr) in list_settled_uetrs(entry).filter(|_| time_ms <= last_time_ms) {
-        if table.find_uetrs(debtor, &[uetr], last_time_ms)? != [true] {
+        if table.get_shared().find_uetrs(debtor, &[uetr], last_time_ms)? != [true] {
             return Err(Error::Failed(format!("the duplicate table lacks UETR {uetr} of entry {position}")));
         }
     }

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridel_replica::{Checkpoint, DuplicateTable, History, Recovered, StoreError, WriteAheadLog};
+use meridel_replica::{Checkpoint, History, Recovered, StoreError, TableReader, WriteAheadLog};
 use meridel_storage::{DiskStore, StoreOptions, create_backup, restore_backup, verify_store};
 use meridel_types::{
     BankId, BatchResult, Entry, EntryBody, ExecutedEntry, Hash, Signature, SignedBatch,

@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
-use meridel_consensus::VerifiedJustification;
-use meridel_types::{BankId, Header, Item, Payload, SignedBatch};
+use meridel_consensus::{BlockRef, VerifiedJustification};
+use meridel_ledger::ExecutedBlock;
+use meridel_types::{BankId, Header, Item, SignedBatch};
 
 use crate::{
     Channel, Cut, Fallible, Message, Proposal, PullRequest, PullResponse, Replica, Store,
     data_path::{
         carrier::SkipCause,
         inline_work::compute_debtor_key,
-        lanes::{Assembly, RangeContent, Skip},
+        lanes::{RangeContent, Skip},
     },
-    execution::assemble_child,
+    execution::{AssembledBlock, BlockInput, JobPurpose},
     message::compute_marker_key,
     ordering::{
-        chain::{BlockKey, BlockLanes, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
+        chain::{BlockKey, BlockLanes, MAX_VIEW_DEPTH, compute_block_key, get_block_key, get_parent_key},
         proposals::{MAX_BLOCK_BYTES, MAX_MARKER_COUNT},
     },
     queries::latency::BlockEvent,
@@ -71,65 +72,63 @@ impl<S: Store> Replica<S> {
         Ok(Disposition::Done)
     }
 
-    /// Returns false if no cut was complete.
+    pub(crate) fn can_attach_cut(&self, cut: &Cut) -> bool {
+        self.can_attach_header(&cut.proposal.header, cut.ranges.is_empty() && cut.proposal.payload.is_empty())
+    }
+
+    /// Returns false if no complete cut can execute yet.
     pub(crate) fn rebuild_next_block(&mut self) -> Fallible<bool> {
-        let found = self.pulls.find_complete_cut(&self.lanes, |cut| {
-            let is_empty = cut.ranges.is_empty() && cut.proposal.payload.is_empty();
-            self.can_attach_header(&cut.proposal.header, is_empty)
+        let queued_parent = self.executor.find_extensible_header().map(BlockRef::from_header);
+        let found = self.pulls.find_complete_cut(&self.lanes, |cut| match &queued_parent {
+            Some(parent) => get_parent_key(&cut.proposal.header) == get_block_key(parent),
+            None => !self.executor.is_busy() && self.can_attach_cut(cut),
         });
         let Some((key, cut, justification, contents)) = found else { return Ok(false) };
         self.latency.record_event(key, BlockEvent::Complete, self.now.monotonic_us);
         let Proposal { header, payload: inline, .. } = &cut.proposal;
-        let (parent_key, time_ms) = (get_parent_key(header), header.ledger.time_ms);
-        let assembly = match self.is_cut_well_formed(&cut, justification.is_some()) {
-            true => assemble_child(&self.chain, &self.store, parent_key, time_ms, &inline.items, &contents)?,
-            false => None,
-        };
-        self.finish_cut(key, &cut, justification, contents, assembly)?;
-        Ok(true)
+        let parent = queued_parent.or_else(|| Some(*self.chain.find_state(get_parent_key(header))?.0));
+        if !parent.is_some_and(|parent| self.is_cut_well_formed(&cut, &parent, justification.is_some())) {
+            self.reject_block(self.epoch.find_leader(header.view), header);
+            return Ok(true);
+        }
+        let input = BlockInput { time_ms: header.ledger.time_ms, inline: inline.clone(), contents };
+        self.start_execution(get_parent_key(header), JobPurpose::Cut { key, cut, justification }, input)
     }
 
     /// Runs the checks that precede assembly.
-    fn is_cut_well_formed(&self, cut: &Cut, is_justified: bool) -> bool {
+    fn is_cut_well_formed(&self, cut: &Cut, parent: &BlockRef, is_justified: bool) -> bool {
         let Proposal { header, payload: inline, .. } = &cut.proposal;
-        let parent = self.chain.find_state(get_parent_key(header)).map(|(parent, _)| parent);
-        parent.is_some_and(|parent| {
-            parent.is_valid_child(header) && (is_justified || parent.get_rank().view == header.view)
-        }) && inline.read_markers.len() <= MAX_MARKER_COUNT
+        parent.is_valid_child(header)
+            && (is_justified || parent.get_rank().view == header.view)
+            && inline.read_markers.len() <= MAX_MARKER_COUNT
             && inline.read_markers.len() == header.read_count as usize
             && inline.build_read_tree().compute_root() == header.read_root
             && self.verify_batches(&inline.items)
     }
 
-    /// Stores the block of `cut` if `assembly` matches its header. `assembly` is `None` for a malformed cut.
-    fn finish_cut(
+    /// Stores the block of `cut` if it matches its header.
+    pub(crate) fn finish_cut(
         &mut self,
         key: BlockKey,
         cut: &Cut,
         justification: Option<VerifiedJustification>,
         contents: Vec<RangeContent>,
-        assembly: Option<Assembly>,
+        AssembledBlock { payload, payload_hash, commitment, executed, skips }: AssembledBlock,
     ) -> Fallible {
-        let Proposal { header, payload: inline, .. } = &cut.proposal;
-        let Some(mut assembly) = assembly else {
-            self.reject_block(self.epoch.find_leader(header.view), header);
-            return Ok(());
-        };
-        let payload =
-            Payload { items: std::mem::take(&mut assembly.items), read_markers: inline.read_markers.clone() };
-        if payload.compute_hash() != header.payload_hash {
+        let header = &cut.proposal.header;
+        if payload_hash != header.payload_hash {
             self.count_event("mismatched_cuts");
             self.pulls.require_whole_block(key);
             // A pulled range may be its source's lie, but a held one has matched the leader's checksum.
             if header.view == self.view.number && contents.iter().all(|content| content.is_held) {
                 self.pulls.distrust_cuts();
             }
-        } else if assembly.executed.ledger.compute_commitment() != header.ledger {
+        } else if commitment != header.ledger {
             self.reject_block(self.epoch.find_leader(header.view), header);
         } else {
             let proposal =
                 Proposal { payload, justification: cut.proposal.justification.clone(), ..cut.proposal };
-            self.store_assembled_block(&Arc::new(proposal), justification, assembly, contents)?;
+            self.store_assembled_block(&Arc::new(proposal), justification, executed, skips, contents)?;
         }
         Ok(())
     }
@@ -138,27 +137,22 @@ impl<S: Store> Replica<S> {
         &mut self,
         proposal: &Arc<Proposal>,
         justification: Option<VerifiedJustification>,
-        assembly: Assembly,
+        executed: ExecutedBlock,
+        skips: Vec<Skip>,
         contents: Vec<RangeContent>,
     ) -> Fallible {
-        self.lanes.record_assembly(
-            &contents,
-            &assembly.skips,
-            &proposal.header.parent_hash,
-            self.now.monotonic_us,
-        );
+        self.lanes.record_assembly(&contents, &skips, &proposal.header.parent_hash, self.now.monotonic_us);
         let held_ranges =
             contents.iter().filter(|content| content.is_held).map(|content| content.range).collect();
-        let skipped =
-            Vec::from_iter(assembly.skips.into_iter().filter_map(|Skip { item, location, reason }| {
-                let (Item::Batch(batch), (range_index, _)) = (item, location?) else { return None };
-                Some((batch, contents[range_index].range.lane, SkipCause::from(&reason)))
-            }));
+        let skipped = Vec::from_iter(skips.into_iter().filter_map(|Skip { item, location, reason }| {
+            let (Item::Batch(batch), (range_index, _)) = (item, location?) else { return None };
+            Some((batch, contents[range_index].range.lane, SkipCause::from(&reason)))
+        }));
         let skipped_bytes = skipped.iter().map(|(batch, ..)| batch.get_encoded_length()).sum();
         self.store_block(
             proposal,
             justification,
-            assembly.executed,
+            executed,
             Some((BlockLanes { held_ranges, skipped, skipped_bytes }, contents)),
         )
     }

@@ -1,12 +1,20 @@
 //! Executes blocks and certified entries. Each function only reads its inputs, and its caller applies the result.
 
+mod executor;
+mod job;
+mod routing;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use executor::{Executor, JobContext, JobOutcome, JobPurpose, ProposalSlot};
+pub(crate) use job::{AssembledBlock, BlockInput};
+pub use job::{ExecutionJob, ExecutionResult};
 use meridel_ledger::{ExecutedBlock, Execution, Ledger};
 use meridel_types::{Entry, Item, LedgerCommitment};
 
 use crate::{
     BranchIndex, DuplicateTable, Fallible, FatalError, Proposal,
-    data_path::lanes::{Assembly, RangeContent, assemble_block},
-    ordering::chain::{BlockKey, Chain, get_parent_key},
+    ordering::chain::{Chain, get_parent_key},
 };
 
 /// Returns the result of `proposal` if it is a valid child of its parent, and its header states that result.
@@ -30,21 +38,6 @@ pub(crate) fn execute_block(
     }
     let executed = execution.finish();
     Ok((executed.ledger.compute_commitment() == header.ledger).then_some(executed))
-}
-
-/// Builds a child of `parent_key` from `inline_items` and `contents`. Returns `None` if `chain` lacks the parent.
-pub(crate) fn assemble_child(
-    chain: &Chain,
-    table: &impl DuplicateTable,
-    parent_key: BlockKey,
-    time_ms: u64,
-    inline_items: &[Item],
-    contents: &[RangeContent],
-) -> Fallible<Option<Assembly>> {
-    let Some((_, parent)) = chain.find_state(parent_key) else { return Ok(None) };
-    let ranges = Vec::from_iter(contents.iter().map(|content| &content.batches[..]));
-    let index = chain.build_index(parent_key, table);
-    Ok(Some(assemble_block(parent, &index, time_ms, inline_items, &ranges)?))
 }
 
 /// Executes the `entries` that follow `ledger` in the history of `certified`. Fails if an outcome differs

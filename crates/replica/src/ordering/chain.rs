@@ -6,7 +6,7 @@ use meridel_consensus::{BlockRef, VerifiedJustification};
 use meridel_ledger::{BatchIndex, BatchRecords, ExecutedBlock, Ledger};
 use meridel_types::{BankId, BatchKey, BatchRecord, Certificate, Hash, Header, SignedBatch, Uetr, Verified};
 
-use crate::{DuplicateTable, LaneId, LaneRange, Proposal, StoreError, data_path::carrier::SkipCause};
+use crate::{LaneId, LaneRange, Proposal, StoreError, TableReader, data_path::carrier::SkipCause};
 
 /// The limits of one branch. An empty first block of a view always fits, so a view can always commit.
 pub(crate) const MAX_VIEW_DEPTH: usize = 64;
@@ -137,8 +137,8 @@ impl Chain {
         self.get_blocks().map(Block::count_held_bytes).sum()
     }
 
-    pub fn build_index<'a, S: DuplicateTable>(&'a self, tip: BlockKey, store: &'a S) -> BranchIndex<'a, S> {
-        BranchIndex::new(self.get_branch(tip).map(|block| &block.executed.records).collect(), store)
+    pub fn build_index<'a, S: TableReader>(&'a self, tip: BlockKey, store: &'a S) -> BranchIndex<'a, S> {
+        BranchIndex::new(self.get_branch(tip).map(|block| &*block.executed.records).collect(), store)
     }
 
     /// Inserts a child of a held block. If the tree is too large, only its branch and those of
@@ -211,7 +211,7 @@ impl<'a, S> BranchIndex<'a, S> {
     }
 }
 
-impl<S: DuplicateTable> BatchIndex for BranchIndex<'_, S> {
+impl<S: TableReader> BatchIndex for BranchIndex<'_, S> {
     type Error = StoreError;
 
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {

@@ -9,10 +9,10 @@ use meridel_types::{Header, Item, Payload};
 use crate::{
     Cut, Fallible, Justification, Message, Proposal, Replica, SizeClass, Store, VoteRouting, Work,
     data_path::{
-        lanes::{Assembly, CutLimits, RangeContent, Skip},
+        lanes::{CutLimits, RangeContent, Skip},
         staging::omit_staged_batches,
     },
-    execution::assemble_child,
+    execution::{AssembledBlock, BlockInput, JobPurpose, ProposalSlot},
     ordering::{
         chain::{Block, BlockKey, Chain, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
         proposals::MAX_BLOCK_BYTES,
@@ -24,13 +24,6 @@ const LOCAL_BACKLOG_BYTES: usize = 192 << 10;
 const MAX_SKIP_ALLOWANCE_BYTES: usize = 16 << 10;
 /// The inline items in all copies of a cut after a failed view. The same backlog could otherwise end each next view.
 const RECOVERY_INLINE_BYTES: usize = 32 << 10;
-
-/// What a block is assembled from.
-#[derive(Debug, Default)]
-struct Selection {
-    inline: Payload,
-    contents: Vec<RangeContent>,
-}
 
 /// Returns `tip` and its ancestors above `certified`, children first.
 pub(crate) fn list_unprepared_blocks(
@@ -52,18 +45,29 @@ impl<S: Store> Replica<S> {
             && (self.view.number == 0 || self.epoch.timeout_certificate.is_some())
     }
 
+    /// Returns `None` unless this node leads, and may propose.
+    pub(crate) fn find_proposal_slot(&self) -> Option<ProposalSlot> {
+        let first_parent_key = get_block_key(self.epoch.signer.get_highest());
+        (self.is_leader() && self.can_lead()).then(|| ProposalSlot {
+            view: self.view.number,
+            parent_key: self.view.last_proposal.map_or(first_parent_key, |(key, _)| key),
+            has_lanes: self.has_lanes(),
+        })
+    }
+
     /// Proposes what the pacing allows, and returns when the block interval allows more.
     pub(crate) fn propose_blocks(&mut self) -> Fallible<Option<u64>> {
-        while self.is_leader() && self.can_lead() {
-            let parent_key = match self.view.last_proposal {
-                None => get_block_key(self.epoch.signer.get_highest()),
-                Some((key, _)) if !self.can_extend_block(key) => break,
-                Some((key, time_us)) => match time_us.saturating_add(self.choose_block_interval_us()) {
-                    due_us if self.now.monotonic_us < due_us => return Ok(Some(due_us)),
-                    _ => key,
-                },
-            };
-            if !self.propose_block(parent_key)? {
+        while let Some(slot) = self.find_proposal_slot().filter(|_| !self.executor.is_busy()) {
+            if let Some((key, time_us)) = self.view.last_proposal {
+                if !self.can_extend_block(key) {
+                    break;
+                }
+                let due_us = time_us.saturating_add(self.choose_block_interval_us());
+                if self.now.monotonic_us < due_us {
+                    return Ok(Some(due_us));
+                }
+            }
+            if !self.propose_block(slot)? {
                 break;
             }
         }
@@ -101,8 +105,8 @@ impl<S: Store> Replica<S> {
         depth < MAX_VIEW_DEPTH / 2 && byte_count < MAX_BRANCH_BYTES / 4
     }
 
-    fn select_work(&mut self, parent_key: BlockKey) -> Fallible<Selection> {
-        let mut selection = Selection::default();
+    fn select_work(&mut self, parent_key: BlockKey) -> Fallible<BlockInput> {
+        let mut selection = BlockInput { time_ms: self.now.unix_ms, ..BlockInput::default() };
         let Some((_, ledger)) = self.chain.find_state(parent_key) else { return Ok(selection) };
         let (is_halted, timing) = (ledger.is_halted(), self.get_timing());
         // Relays drop a justification, so with relays a view's first block goes to everyone and must be small.
@@ -205,49 +209,43 @@ impl<S: Store> Replica<S> {
     }
 
     /// Returns false if there was nothing to propose. A view's first block may be empty.
-    fn propose_block(&mut self, parent_key: BlockKey) -> Fallible<bool> {
+    fn propose_block(&mut self, slot: ProposalSlot) -> Fallible<bool> {
         let is_first = self.view.last_proposal.is_none();
         if is_first {
-            self.follow_branch(parent_key);
+            self.follow_branch(slot.parent_key);
         }
-        let selection = self.select_work(parent_key)?;
-        let Selection { inline, contents } = &selection;
-        if !is_first && inline.is_empty() && contents.is_empty() {
+        let selection = self.select_work(slot.parent_key)?;
+        if !is_first && selection.inline.is_empty() && selection.contents.is_empty() {
             return Ok(false);
         }
-        match assemble_child(&self.chain, &self.store, parent_key, self.now.unix_ms, &inline.items, contents)?
-        {
-            Some(assembly) => self.finish_own_block(parent_key, selection, assembly),
-            None => Ok(false),
-        }
+        let purpose = JobPurpose::OwnBlock { slot, started_us: self.now.monotonic_us };
+        self.start_execution(slot.parent_key, purpose, selection)
     }
 
-    /// Signs, sends and stores the block of `assembly`. Returns false if the signer refuses it.
-    fn finish_own_block(
+    /// Signs, sends and stores `block`, whose job began at `started_us`. Returns false if the signer refuses it.
+    pub(crate) fn finish_own_block(
         &mut self,
         parent_key: BlockKey,
-        Selection { mut inline, contents }: Selection,
-        mut assembly: Assembly,
+        started_us: u64,
+        BlockInput { mut inline, contents, .. }: BlockInput,
+        AssembledBlock { payload, payload_hash, commitment, executed, skips }: AssembledBlock,
     ) -> Fallible<bool> {
         let is_first = self.view.last_proposal.is_none();
-        let payload =
-            Payload { items: std::mem::take(&mut assembly.items), read_markers: inline.read_markers.clone() };
         let header = Header {
             epoch: self.epoch.membership.get_epoch(),
             view: self.view.number,
             height: parent_key.0 + 1,
             parent_hash: parent_key.1,
-            payload_hash: payload.compute_hash(),
+            payload_hash,
             read_root: payload.build_read_tree().compute_root(),
             read_count: payload.read_markers.len() as u32,
-            ledger: assembly.executed.ledger.compute_commitment(),
+            ledger: commitment,
         };
         if !self.has_lanes() {
             inline.items.clear();
         }
-        self.drop_refused_items(&mut inline, &assembly.skips);
-        self.view.last_skipped_bytes =
-            assembly.skips.iter().map(|skip| skip.item.compute_encoded_length()).sum();
+        self.drop_refused_items(&mut inline, &skips);
+        self.view.last_skipped_bytes = skips.iter().map(|skip| skip.item.compute_encoded_length()).sum();
         let Ok(signed) = self.epoch.signer.sign_proposal(&header) else { return Ok(false) };
         let timeout_certificate = self.epoch.timeout_certificate.clone().filter(|_| is_first);
         let verified = timeout_certificate
@@ -257,10 +255,10 @@ impl<S: Store> Replica<S> {
         let proposal =
             Arc::new(Proposal { header, signature: signed.signature, routing, justification, payload });
         self.send_proposal(&proposal, inline, &contents);
-        self.view.last_proposal = Some((compute_block_key(&header), self.now.monotonic_us));
+        self.view.last_proposal = Some((compute_block_key(&header), started_us));
         let is_descendant = self.chain.find_state(parent_key).is_some_and(|(_, ledger)| ledger.is_closing());
         self.count_event(if is_descendant { "proposed_closing_descendants" } else { "proposed_blocks" });
-        self.store_assembled_block(&proposal, verified, assembly, contents)?;
+        self.store_assembled_block(&proposal, verified, executed, skips, contents)?;
         Ok(true)
     }
 

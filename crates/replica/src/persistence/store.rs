@@ -180,8 +180,8 @@ pub trait History: ProofSource<Error = StoreError> {
     fn read_epoch_link(&self, epoch: u64) -> Result<EpochLink, StoreError>;
 }
 
-/// The batch ids and UETRs of the duplicate window. [`History::append_entries`] adds them.
-pub trait DuplicateTable {
+/// Lookups of the batch ids and UETRs of the duplicate window. A failed read is an error, and never "absent".
+pub trait TableReader {
     /// Returns the newest record for `key`. A record that is not live at the time of the newest
     /// entry may have been deleted.
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError>;
@@ -198,7 +198,10 @@ pub trait DuplicateTable {
     /// Returns true for each batch whose id and UETRs certainly have no record. It reads no disk, so it may
     /// return false for any batch.
     fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool>;
+}
 
+/// The batch ids and UETRs of the duplicate window. [`History::append_entries`] adds them.
+pub trait DuplicateTable: TableReader {
     /// Returns the hasher with which the store calls [`SignedBatch::get_table_keys`], so that another thread can call it first.
     fn get_key_hasher(&self) -> Option<TableKeyHasher> {
         None

@@ -103,6 +103,7 @@ impl Schedule {
         trace!(cluster, "{:?}", cluster.config);
         let plan = Plan::draw(&mut cluster);
         trace!(cluster, "{:?}, dead nodes {:?}", plan.fault_model, plan.dead_nodes);
+        cluster.draw_execution_delays(seed);
         let is_in_genesis = |&node: &NodeIndex| cluster.nodes[node].bank_index < cluster.config.voter_count;
         Self {
             started_nodes: (0..cluster.nodes.len()).filter(is_in_genesis).collect(),

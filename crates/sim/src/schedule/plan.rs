@@ -83,6 +83,7 @@ fn draw_settings(random: &mut Random, is_large: bool) -> Settings {
         relay_count: choose(random, &[None, None, None, Some(1), Some(2), Some(3)]),
         target_block_bytes: choose(random, &[1, 600, 2_000, defaults.target_block_bytes]),
         snapshot_distance: choose(random, &[1, 1, 4, 100, defaults.snapshot_distance]),
+        ..defaults
     }
 }
 

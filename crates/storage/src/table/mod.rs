@@ -8,25 +8,23 @@ mod group;
 mod lookup;
 mod memtable;
 mod merge;
+mod reader;
 mod run;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::{
-    collections::VecDeque,
-    mem,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-};
+use std::{collections::VecDeque, mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lookup::{IndexedRun, apply_filters, load_filters, visit_records};
+use lookup::load_filters;
 use memtable::Memtable;
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, BatchResult, DAY_MS, DUPLICATE_WINDOW_MS, Entry, EntryBody, ExecutedEntry,
-    IndexUpdates, SignedBatch, TableKey as Key, TableKeyHasher, Uetr, compute_uetr_end_day,
-    derive_index_updates,
+    BatchKey, BatchRecord, BatchResult, DAY_MS, DUPLICATE_WINDOW_MS, Entry, EntryBody, ExecutedEntry,
+    IndexUpdates, TableKey as Key, TableKeyHasher, compute_uetr_end_day, derive_index_updates,
 };
+pub use reader::SharedTable;
+use reader::{LOCKED_KEY_COUNT, View};
 use run::{Kind, get_end_day};
 pub use run::{Run, RunBuilder, RunInfo};
 pub use writer::TableWriter;
@@ -153,58 +151,37 @@ fn decode_batch_record(record: &[u8]) -> BatchRecord {
     }
 }
 
-/// Everything but the active memtable, the oldest first. The writer holds the lock only to swap
-/// pointers, and frees what it replaced afterwards.
-#[derive(Default)]
-struct View {
-    frozen: VecDeque<Arc<Memtables>>,
-    runs: Vec<IndexedRun>,
-    /// The tables that were flushed last. Their memory is reused.
-    retired: Option<Arc<Memtables>>,
-}
-
-impl View {
-    fn list_runs(&self, kind: Kind) -> impl Iterator<Item = &IndexedRun> {
-        self.runs.iter().filter(move |run| run.run.info.kind == kind)
-    }
-}
-
-#[derive(Clone, Default)]
-struct SharedView(Arc<Mutex<View>>);
-
-impl SharedView {
-    fn lock(&self) -> MutexGuard<'_, View> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
 /// The records of one checkpoint interval, on their way to [`TableWriter::flush`].
 pub struct Frozen {
     records: Arc<Memtables>,
     window: Window,
 }
 
+/// The one thread that inserts records owns this.
 pub struct Table {
-    hasher: TableKeyHasher,
+    shared: SharedTable,
     window: Window,
-    memtables: Memtables,
     /// The checkpoint interval, up to the default one.
     interval_bytes: u64,
-    view: SharedView,
 }
 
 impl Table {
     pub fn open(state: &TableState, runs: &[Arc<Run>], options: &StoreOptions) -> Result<Self> {
-        let runs = load_filters(runs, &[], options.filter_memory_bytes)?;
-        let view = SharedView(Arc::new(Mutex::new(View { runs, ..View::default() })));
+        let runs = Arc::new(load_filters(runs, &[], options.filter_memory_bytes)?);
         let (hasher, window) = (TableKeyHasher::new(&state.secret), state.window.clone());
         let interval_bytes =
             options.checkpoint_interval_bytes.min(StoreOptions::default().checkpoint_interval_bytes);
-        Ok(Self { hasher, window, memtables: Memtables::new(interval_bytes, None), interval_bytes, view })
+        let active = Memtables::new(interval_bytes, None);
+        let view = View { active, frozen: VecDeque::new(), runs, retired: None, day: window.day };
+        Ok(Self { shared: SharedTable::new(hasher, view), window, interval_bytes })
     }
 
     pub fn get_hasher(&self) -> TableKeyHasher {
-        self.hasher
+        self.shared.hasher
+    }
+
+    pub fn get_shared(&self) -> &SharedTable {
+        &self.shared
     }
 
     pub fn get_day(&self) -> u32 {
@@ -222,81 +199,37 @@ impl Table {
     fn insert_records<'a>(&mut self, entries: impl ExactSizeIterator<Item = (&'a Entry, &'a IndexUpdates)>) {
         let (mut batches, mut uetrs) =
             (Vec::with_capacity(entries.len()), Vec::with_capacity(10 * entries.len()));
+        let hasher = &self.shared.hasher;
         for (entry, updates) in entries {
             let end_day = compute_uetr_end_day(entry.time_ms);
-            self.hasher.visit_settled_uetr_keys(entry, |key| uetrs.push(encode_record(key, end_day)));
+            hasher.visit_settled_uetr_keys(entry, |key| uetrs.push(encode_record(key, end_day)));
             let Some(batch) = entry.as_batch() else { continue };
-            let keys = batch.get_table_keys(&self.hasher);
+            let keys = batch.get_table_keys(hasher);
             for (key, record) in updates.iter().flatten() {
-                let key =
-                    if *key == batch.get_id_key() { keys[0] } else { self.hasher.derive_batch_key(key) };
+                let key = if *key == batch.get_id_key() { keys[0] } else { hasher.derive_batch_key(key) };
                 batches.push(encode_batch_record(key, record));
             }
         }
-        self.memtables.batches.insert_all(&batches);
-        self.memtables.uetrs.insert_all(&uetrs);
-    }
-
-    /// Returns only a live record, so that the result does not depend on the progress of merges.
-    pub fn find(&self, key: &BatchKey) -> Result<Option<BatchRecord>> {
-        let (key, view) = (self.hasher.derive_batch_key(key), self.view.lock());
-        let newest = self.list_memtables(&view).find_map(|tables| tables.batches.find(key));
-        let mut newest = newest.map(|record| decode_batch_record(record));
-        if newest.is_none() {
-            let runs = Vec::from_iter(view.list_runs(Kind::Batch));
-            visit_records(&runs, &[key], |_, record| newest = Some(decode_batch_record(record)))?;
+        for records in batches.chunks(LOCKED_KEY_COUNT) {
+            self.shared.write_view().active.batches.insert_all(records);
         }
-        Ok(newest.filter(|record| self.window.day < record.end_day))
-    }
-
-    pub fn find_uetrs(&self, debtor: BankId, uetrs: &[Uetr], time_ms: u64) -> Result<Vec<bool>> {
-        let keys: Vec<_> = uetrs.iter().map(|uetr| self.hasher.derive_uetr_key(debtor, *uetr)).collect();
-        let (day, view, mut answers) = (get_day(time_ms), self.view.lock(), vec![false; keys.len()]);
-        let mut visit = |index: usize, record: &[u8]| answers[index] |= day < get_end_day(record);
-        self.list_memtables(&view).for_each(|tables| tables.uetrs.visit_records(&keys, &mut visit));
-        let runs = view.list_runs(Kind::Uetr).filter(|run| day < run.run.info.end_day);
-        visit_records(&Vec::from_iter(runs), &keys, visit)?;
-        Ok(answers)
-    }
-
-    /// As [`meridel_replica::DuplicateTable::screen_batches`].
-    pub fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
-        let mut id_keys = Vec::with_capacity(batches.len());
-        let (mut uetr_keys, mut uetr_ends) =
-            (Vec::with_capacity(10 * batches.len()), Vec::with_capacity(batches.len()));
-        for keys in batches.iter().map(|batch| batch.get_table_keys(&self.hasher)) {
-            id_keys.push(keys[0]);
-            uetr_keys.extend_from_slice(&keys[1..]);
-            uetr_ends.push(uetr_keys.len());
+        for records in uetrs.chunks(LOCKED_KEY_COUNT) {
+            self.shared.write_view().active.uetrs.insert_all(records);
         }
-        let (view, mut are_absent) = (self.view.lock(), vec![true; batches.len()]);
-        for (kind, keys) in [(Kind::Batch, id_keys), (Kind::Uetr, uetr_keys)] {
-            let mut mark_key = |index: usize| match kind {
-                Kind::Batch => are_absent[index] = false,
-                Kind::Uetr => are_absent[uetr_ends.partition_point(|end| *end <= index)] = false,
-            };
-            for tables in self.list_memtables(&view) {
-                match kind {
-                    Kind::Batch => tables.batches.visit_records(&keys, |index, _| mark_key(index)),
-                    Kind::Uetr => tables.uetrs.visit_records(&keys, |index, _| mark_key(index)),
-                }
-            }
-            apply_filters(&Vec::from_iter(view.list_runs(kind)), &keys, |_, index| mark_key(index));
-        }
-        are_absent
-    }
-
-    /// Returns the newest first.
-    fn list_memtables<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Memtables> {
-        std::iter::once(&self.memtables).chain(view.frozen.iter().rev().map(Arc::as_ref))
+        self.shared.write_view().day = self.window.day;
     }
 
     pub fn freeze(&mut self) -> Frozen {
-        let retired = self.view.lock().retired.take().and_then(Arc::into_inner);
-        let records =
-            Arc::new(mem::replace(&mut self.memtables, Memtables::new(self.interval_bytes, retired)));
-        self.view.lock().frozen.push_back(records.clone());
+        let retired = self.shared.write_view().retired.take().and_then(Arc::into_inner);
+        let (empty, mut view) = (Memtables::new(self.interval_bytes, retired), self.shared.write_view());
+        let records = Arc::new(mem::replace(&mut view.active, empty));
+        view.frozen.push_back(records.clone());
         Frozen { records, window: self.window.clone() }
+    }
+
+    fn count_active_records(&self) -> usize {
+        let Memtables { batches, uetrs } = &self.shared.read_view().active;
+        batches.count_records() + uetrs.count_records()
     }
 
     /// Makes `day` the current day, and records the entries from `first_position` on, whether or not
@@ -313,6 +246,7 @@ impl Table {
             self.restore_entry(encoded, next_position, day, &mut flush)
         })?;
         self.window.set_day(day);
+        self.shared.write_view().day = day;
         Ok(())
     }
 
@@ -326,19 +260,18 @@ impl Table {
     ) -> Result<()> {
         let (entry, position) = (decode_entry(encoded)?, *next_position);
         self.window.record_entry(position, entry.time_ms, day.min(get_day(entry.time_ms)));
+        self.shared.write_view().day = self.window.day;
         // Only a batch from after `day` can have displaced a record that is live on `day`.
         let is_ahead = get_day(entry.time_ms) > day;
         let previous = match &entry.body {
             EntryBody::Batch { batch, result } if is_ahead || *result == BatchResult::Conflict => {
-                self.find(&batch.get_id_key())?
+                self.shared.find_record(&batch.get_id_key())?
             }
             _ => None,
         };
         self.insert_records([(&entry, &derive_index_updates(&entry, position, previous))].into_iter());
         *next_position = position + 1;
-        if self.memtables.batches.count_records() + self.memtables.uetrs.count_records()
-            >= REBUILD_RECORD_COUNT
-        {
+        if self.count_active_records() >= REBUILD_RECORD_COUNT {
             flush(self.freeze())?;
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::{
 };
 
 use super::{
-    Frozen, SharedView, TABLE_DIRECTORY, Table, TableState, View,
+    Frozen, SharedTable, TABLE_DIRECTORY, Table, TableState, View,
     group::Group,
     lookup::{IndexedRun, load_filters},
     memtable::Memtable,
@@ -32,7 +32,7 @@ pub struct TableWriter {
     directory: Directory,
     state: TableState,
     filter_memory_bytes: u64,
-    view: SharedView,
+    shared: SharedTable,
     runs: Vec<Arc<Run>>,
     /// The runs that the durable manifest names.
     durable_runs: Vec<RunInfo>,
@@ -62,7 +62,7 @@ impl TableWriter {
             directory,
             state: state.clone(),
             filter_memory_bytes: options.filter_memory_bytes,
-            view: table.view.clone(),
+            shared: table.shared.clone(),
             runs,
             durable_runs: state.runs.clone(),
             obsolete_runs: Vec::new(),
@@ -112,7 +112,7 @@ impl TableWriter {
         }
         self.publish_runs()?;
         let _replaced = {
-            let View { frozen, retired, .. } = &mut *self.view.lock();
+            let View { frozen, retired, .. } = &mut *self.shared.write_view();
             mem::replace(retired, frozen.pop_front())
         };
         Ok(self.state.clone())
@@ -132,8 +132,8 @@ impl TableWriter {
     }
 
     fn publish_runs(&self) -> Result<()> {
-        let loaded = self.view.lock().runs.clone();
-        let mut runs = load_filters(&self.runs, &loaded, self.filter_memory_bytes)?;
+        let loaded = Arc::clone(&self.shared.read_view().runs);
+        let mut runs = Arc::new(load_filters(&self.runs, &loaded, self.filter_memory_bytes)?);
         let is_complete = |runs: &[IndexedRun]| runs.iter().all(|run| run.filter.is_some());
         if is_complete(&loaded) && !is_complete(&runs) {
             let required_bytes: u64 = self.runs.iter().map(|run| run.info.get_filter_bytes()).sum();
@@ -142,7 +142,7 @@ impl TableWriter {
                 "the duplicate table outgrows filter_memory_bytes, so lookups now read the disk; raise it"
             );
         }
-        mem::swap(&mut self.view.lock().runs, &mut runs);
+        mem::swap(&mut self.shared.write_view().runs, &mut runs);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! A fault at every operation of a workload, and at every operation of the recovery.
 
-use meridel_replica::{DuplicateTable, History, WriteAheadLog};
+use meridel_replica::{History, TableReader, WriteAheadLog};
 use meridel_types::BatchKey;
 use rand::RngExt;
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use meridel_replica::{DuplicateTable, History, RepairStep, StoreError};
+use meridel_replica::{DuplicateTable, History, RepairStep, StoreError, TableReader};
 use meridel_types::BatchKey;
 use rand::RngExt;
 
@@ -380,4 +380,18 @@ fn a_damaged_table_is_rebuilt_after_the_damaged_pages_of_its_window() {
         repair_until_readable(&mut harness, &peer).unwrap();
         assert_usable(&mut harness);
     }
+}
+
+#[test]
+fn a_damaged_run_fails_the_store_when_another_thread_reads_it() {
+    let mut harness = build_filled_store();
+    harness.restart_intact();
+    for (path, _) in harness.disk.list_files("/data/duplicates") {
+        harness.disk.edit_file(&path, |content| content.iter_mut().for_each(|byte| *byte ^= 1));
+    }
+    let reader = harness.get_store().get_table_reader();
+    let (key, _) = harness.reference.entries.last().unwrap().index_updates[0].unwrap();
+    let result = std::thread::spawn(move || reader.find_batch_record(&key)).join().unwrap();
+    assert!(matches!(result, Err(StoreError::Failed(_))), "{result:?}");
+    assert!(matches!(harness.get_store().append_entries(&[]), Err(StoreError::Failed(_))));
 }

@@ -1,6 +1,6 @@
 //! A history with a gap: reads, the fill, the merge of its parts, and a crash at every operation.
 
-use meridel_replica::{Checkpoint, DuplicateTable, History, StoreError, StoredRange, WriteAheadLog};
+use meridel_replica::{Checkpoint, History, StoreError, StoredRange, TableReader, WriteAheadLog};
 use meridel_types::{
     ExecutedEntry,
     merkle::{ProofSource, Tree},

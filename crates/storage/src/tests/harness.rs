@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridel_replica::{Checkpoint, DuplicateTable, History, Recovered, StoreError, SyncId, WriteAheadLog};
+use meridel_replica::{Checkpoint, History, Recovered, StoreError, SyncId, TableReader, WriteAheadLog};
 use meridel_types::{
     merkle::{ProofSource, Tree},
     testing::{TEST_TIME_MS, TestConsortium},

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use meridel_replica::{DuplicateTable, History, RepairStep, StoreError};
+use meridel_replica::{DuplicateTable, History, RepairStep, StoreError, TableReader};
 use meridel_types::{BatchKey, BatchRecord, BatchResult, DAY_MS, EntryBody, testing::TEST_TIME_MS};
 
 use super::{

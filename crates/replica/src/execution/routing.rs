@@ -1,0 +1,53 @@
+//! Routes execution jobs to the driver, and their results to the leader's or the voter's code.
+
+use super::{BlockInput, ExecutionResult, JobContext, JobOutcome, JobPurpose};
+use crate::{Fallible, Output, Replica, Store, ordering::chain::BlockKey};
+
+impl<S: Store> Replica<S> {
+    /// Returns true if the block has been executed and stored here, or a driver's thread executes it.
+    pub(crate) fn start_execution(
+        &mut self,
+        parent_key: BlockKey,
+        purpose: JobPurpose,
+        input: BlockInput,
+    ) -> Fallible<bool> {
+        let is_queued = self.executor.is_busy();
+        let Some(job) = self.executor.start_job(&self.chain, parent_key, purpose, input) else {
+            return Ok(false);
+        };
+        let min_bytes = self.config.settings.min_execution_job_bytes;
+        if !is_queued && min_bytes.is_none_or(|min_bytes| job.count_bytes() < min_bytes) {
+            let result = job.run(&self.store);
+            return self.finish_execution(result);
+        }
+        self.count_event("execution_jobs");
+        self.outputs.push(Output::Execute(Box::new(job)));
+        Ok(true)
+    }
+
+    /// Returns false if the result is stale, or the signer refuses the leader's block.
+    pub(crate) fn finish_execution(&mut self, result: ExecutionResult) -> Fallible<bool> {
+        let is_cut_pending = self
+            .executor
+            .find_oldest_cut()
+            .is_some_and(|(key, cut)| self.pulls.has_cut(key) && self.can_attach_cut(cut));
+        let context = JobContext { chain: &self.chain, slot: self.find_proposal_slot(), is_cut_pending };
+        match self.executor.finish_job(result, &context)? {
+            Some(JobOutcome::Current(JobPurpose::OwnBlock { slot, started_us }, input, block)) => {
+                self.finish_own_block(slot.parent_key, started_us, input, *block)
+            }
+            Some(JobOutcome::Current(JobPurpose::Cut { key, cut, justification }, input, block)) => {
+                self.finish_cut(key, &cut, justification, input.contents, *block).map(|()| true)
+            }
+            Some(JobOutcome::Stale(purpose)) => {
+                self.count_event("stale_execution_jobs");
+                // The job's inline work counts as proposed until the view ends.
+                if matches!(purpose, JobPurpose::OwnBlock { slot, .. } if slot.view == self.view.number) {
+                    self.inline_work.mark_unordered();
+                }
+                Ok(false)
+            }
+            None => Ok(false),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Views, commits, restarts, snapshots and resets of time between an execution job and its result.
+
+use meridel_replica::Message;
+use meridel_sim::{Cluster, MILLISECOND_US, NodeIndex, SECOND_US, Violation};
+use meridel_types::{DAY_MS, MotionAction};
+
+use crate::{rules::build_payment, support::*};
+
+const SEEDS: std::ops::Range<u64> = 1..5;
+
+/// Every block with a range is a job.
+fn start_cluster_with_jobs(seed: u64, target_block_bytes: usize) -> Result<Cluster, Violation> {
+    let mut config = build_config(4, 1);
+    (config.settings.window, config.settings.target_block_bytes) = (Some(8), target_block_bytes);
+    let mut cluster = Cluster::new(config, seed);
+    (0..4).for_each(|node| cluster.enable_execution_jobs(node, 1, MILLISECOND_US));
+    cluster.start_and_settle()?;
+    Ok(cluster)
+}
+
+/// Submits a batch at `origin`, and returns once the job of `node` for its block waits.
+fn hold_next_job(cluster: &mut Cluster, node: NodeIndex, origin: NodeIndex) -> TestResult {
+    cluster.hold_execution(node);
+    cluster.submit_batch(origin, "held");
+    cluster.wait_until("a job is held", |cluster| cluster.has_held_execution(node))
+}
+
+/// Requires that `node` discards the result, blames nobody, and executes the next block as a job.
+fn release_stale_job(cluster: &mut Cluster, node: NodeIndex) -> TestResult {
+    let stale_count = cluster.get_counter(node, "stale_execution_jobs");
+    cluster.release_execution(node);
+    cluster.run_for(10 * MILLISECOND_US)?;
+    for name in ["mismatched_cuts", "invalid_blocks"] {
+        assert_eq!(cluster.sum_counter(name), 0, "a stale result counts in {name}");
+    }
+    assert!(cluster.get_counter(node, "stale_execution_jobs") > stale_count);
+    cluster.settle()?;
+    let job_count = cluster.get_counter(node, "execution_jobs");
+    cluster.commit_batch(node, "afterwards")?;
+    assert!(cluster.get_counter(node, "execution_jobs") > job_count);
+    cluster.settle()
+}
+
+#[test]
+fn a_leader_signs_no_result_that_arrives_after_its_view() -> TestResult {
+    for seed in SEEDS {
+        let mut cluster = start_cluster_with_jobs(seed, 1 << 20)?;
+        let (leader, origin) = (cluster.get_leader(), cluster.list_followers()[0]);
+        hold_next_job(&mut cluster, leader, origin)?;
+        let cut_count = cluster.count_messages(move |envelope| {
+            envelope.sender == leader && matches!(envelope.message, Message::Cut(_))
+        });
+        cluster.wait_until("the batch commits", |cluster| cluster.get_ledger_size() == 1)?;
+        assert_ne!(cluster.get_leader(), leader);
+        release_stale_job(&mut cluster, leader)?;
+        assert_eq!(
+            (cut_count.get(), cluster.list_batch_ids()),
+            (0, vec!["held".into(), "afterwards".into()])
+        );
+    }
+    Ok(())
+}
+
+/// The late job finds its own batch in the table, and so assembles another block than the leader's.
+#[test]
+fn a_voter_discards_the_result_for_a_block_that_has_committed_meanwhile() -> TestResult {
+    for seed in SEEDS {
+        let mut cluster = start_cluster_with_jobs(seed, 1 << 20)?;
+        let followers = cluster.list_followers();
+        hold_next_job(&mut cluster, followers[0], followers[1])?;
+        cluster.wait_until("catch-up brings the entry", |cluster| {
+            cluster.get_status(followers[0]).ledger_size == 1
+        })?;
+        release_stale_job(&mut cluster, followers[0])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_job_outlasts_a_reset_of_time_without_effect() -> TestResult {
+    for seed in SEEDS {
+        let mut cluster = start_cluster_with_jobs(seed, 1 << 20)?;
+        (0..4).for_each(|node| cluster.set_clock_offset(node, DAY_MS as i64));
+        let followers = cluster.list_followers();
+        hold_next_job(&mut cluster, followers[0], followers[1])?;
+        cluster.run_for(SECOND_US)?;
+        (0..4).for_each(|node| cluster.set_clock_offset(node, 0));
+        let (from_ms, to_ms) = (cluster.get_status(followers[1]).ledger_time_ms, cluster.get_unix_ms());
+        cluster.submit_motion(followers[1], MotionAction::ResetTime { from_ms, to_ms });
+        cluster.wait_until("time is reset", |cluster| cluster.get_status(followers[0]).epoch == 1)?;
+        release_stale_job(&mut cluster, followers[0])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restart_loses_a_job_and_nothing_else() -> TestResult {
+    for (seed, is_leader) in SEEDS.zip([true, false].into_iter().cycle()) {
+        let mut cluster = start_cluster_with_jobs(seed, 1 << 20)?;
+        let followers = cluster.list_followers();
+        let node = if is_leader { cluster.get_leader() } else { followers[0] };
+        hold_next_job(&mut cluster, node, followers[1])?;
+        cluster.crash_node(node);
+        cluster.start_node(node)?;
+        cluster.release_execution(node);
+        cluster.settle()?;
+        cluster.commit_batch(node, "afterwards")?;
+        assert_eq!(cluster.list_batch_ids(), ["held", "afterwards"]);
+    }
+    Ok(())
+}
+
+/// Each copy has a block of its own, whose ancestors commit before, during and after its job.
+#[test]
+fn copies_of_a_uetr_in_consecutive_jobs_settle_once() -> TestResult {
+    for seed in SEEDS {
+        let mut cluster = start_cluster_with_jobs(seed, 1)?;
+        let leader = cluster.get_leader();
+        (0..8).for_each(|index| {
+            _ = cluster.submit_item(leader, build_payment(&cluster, &index.to_string(), 1, 0))
+        });
+        cluster.settle()?;
+        let entries = cluster.checker.get_entries();
+        assert_eq!(entries.iter().map(|entry| entry.count_settled_transfers()).sum::<usize>(), 1);
+        assert_eq!((entries.len(), cluster.sum_counter("stale_execution_jobs")), (8, 0));
+        assert!(cluster.get_counter(leader, "execution_jobs") >= 8);
+    }
+    Ok(())
+}
+
+/// Each job of the voter takes about five block intervals from its start to its result.
+#[test]
+fn a_voter_with_slow_threads_keeps_up_with_the_leader() -> TestResult {
+    for seed in SEEDS {
+        let mut cluster = start_cluster_with_jobs(seed, 1)?;
+        let (leader, voter) = (cluster.get_leader(), cluster.list_followers()[0]);
+        cluster.enable_execution_jobs(leader, 1, 0);
+        cluster.enable_execution_jobs(voter, 1, 10 * MILLISECOND_US);
+        for index in 0..200 {
+            cluster.submit_batch(leader, &index.to_string());
+            cluster.run_for(2 * MILLISECOND_US)?;
+        }
+        cluster.run_for(30 * MILLISECOND_US)?;
+        assert_eq!(
+            (cluster.get_status(voter).ledger_size, cluster.get_counter(voter, "live_entries")),
+            (200, 200)
+        );
+    }
+    Ok(())
+}
