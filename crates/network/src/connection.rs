@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, BufRead, IoSlice},
+    os::fd::AsFd,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, Waker},
@@ -114,6 +115,15 @@ impl Connection {
             self.undelivered_bytes -= byte_count;
             byte_count
         })
+    }
+
+    /// Registers the socket with the current runtime in place of its previous one.
+    pub(crate) fn register_socket(&mut self) {
+        match self.socket.as_fd().try_clone_to_owned().and_then(|socket| TcpStream::from_std(socket.into())) {
+            Ok(socket) => self.socket = socket,
+            Err(error) => self.write_error = Some(error),
+        }
+        self.request_read();
     }
 
     pub(crate) fn request_read(&self) {

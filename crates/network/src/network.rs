@@ -15,7 +15,7 @@ use meridel_tls::Identity;
 use meridel_types::{BankId, Hash, MemberRecord, SecretKey};
 use tokio::{
     sync::mpsc,
-    time::{Interval, MissedTickBehavior, interval},
+    time::{Interval, MissedTickBehavior, interval_at},
 };
 use tracing::{error, warn};
 
@@ -90,8 +90,16 @@ pub struct Network {
     read_buffer: Vec<u8>,
     large_frame_bytes: usize,
     ticks: Interval,
+    last_tick_time: Instant,
     tick_phase: u8,
     counters: NetworkCounters,
+}
+
+fn create_ticks(last_tick_time: Instant) -> Interval {
+    let period = Duration::from_secs(1) / u32::from(TICKS_PER_SECOND);
+    let mut ticks = interval_at((last_tick_time + period).into(), period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
 }
 
 impl Network {
@@ -103,8 +111,6 @@ impl Network {
         transport_key: &SecretKey,
     ) -> io::Result<Self> {
         let (connector, outcomes) = Connector::start(&config, chain_id, Identity::new(transport_key))?;
-        let mut ticks = interval(Duration::from_secs(1) / u32::from(TICKS_PER_SECOND));
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
             config,
             bank,
@@ -115,7 +121,8 @@ impl Network {
             scheduled_flushes: Default::default(),
             read_buffer: vec![0; READ_QUANTUM_BYTES[Channel::Payload as usize]],
             large_frame_bytes: 0,
-            ticks,
+            ticks: create_ticks(Instant::now()),
+            last_tick_time: Instant::now(),
             tick_phase: 0,
             counters: NetworkCounters::default(),
         })
@@ -129,8 +136,15 @@ impl Network {
         self.counters
     }
 
-    /// Sets the members of `epoch`. A peer whose transport key is gone is disconnected at once. A new
-    /// address applies to the next connection attempt.
+    /// Registers the sockets and the timer with the current runtime in place of their previous one.
+    pub(crate) fn register_sockets(&mut self) {
+        self.ticks = create_ticks(self.last_tick_time);
+        let states = self.peers.values_mut().flat_map(|peer| &mut peer.channels);
+        states.flat_map(|state| &mut state.connection).for_each(|connection| connection.register_socket());
+    }
+
+    /// Sets the members of `epoch`. A peer whose transport key is gone is disconnected at once, and its
+    /// messages are removed from `events`. A new address applies to the next connection attempt.
     pub fn set_members(&mut self, members: &[MemberRecord], epoch: u64, events: &mut Vec<NetworkEvent>) {
         let mut new_links = Vec::new();
         let mut retained_peers = HashMap::default();
@@ -152,6 +166,9 @@ impl Network {
                 new_links.push(Link::new(self.bank, bank, transport_key, address));
             }
         }
+        events.retain(
+            |event| !matches!(event, NetworkEvent::Message { sender, .. } if self.peers.contains_key(sender)),
+        );
         let cause = io::Error::other("its transport key is no longer registered");
         for bank in self.peers.keys().copied().collect::<Vec<_>>() {
             CHANNELS.into_iter().for_each(|channel| self.close_channel(bank, channel, &cause, events));
@@ -189,6 +206,15 @@ impl Network {
     pub fn throttle_peer(&mut self, bank: BankId, channel: Channel, duration: Duration) {
         if let Some(peer) = self.peers.get_mut(&bank) {
             peer.channels[channel as usize].throttled_until = Some(Instant::now() + duration);
+        }
+    }
+
+    pub(crate) fn set_reads_paused(&mut self, bank: BankId, channel: Channel, is_paused: bool) {
+        let Some(state) = self.peers.get_mut(&bank).map(|peer| &mut peer.channels[channel as usize]) else {
+            return;
+        };
+        if std::mem::replace(&mut state.are_reads_paused, is_paused) && !is_paused {
+            state.connection.iter().for_each(|connection| connection.request_read());
         }
     }
 
@@ -264,8 +290,11 @@ impl Network {
             return 0;
         };
         let Some(connection) = &mut state.connection else { return 0 };
-        let read_bytes =
-            if state.throttled_until.is_some() { 0 } else { READ_QUANTUM_BYTES[channel as usize] };
+        let read_bytes = if state.throttled_until.is_some() || state.are_reads_paused {
+            0
+        } else {
+            READ_QUANTUM_BYTES[channel as usize]
+        };
         let event_count = events.len();
         self.large_frame_bytes -= connection.decoder.get_large_frame_bytes();
         let result = connection.read_messages(&mut self.read_buffer[..read_bytes], &mut |message| {
@@ -309,6 +338,7 @@ impl Network {
     fn advance_idle_timers(&mut self, events: &mut Vec<NetworkEvent>) {
         self.tick_phase = (self.tick_phase + 1) % TICKS_PER_SECOND;
         let (mut results, now) = (Vec::new(), Instant::now());
+        self.last_tick_time = now;
         for state in self.peers.values_mut().flat_map(|peer| &mut peer.channels) {
             if state.throttled_until.take_if(|until| now >= *until).is_some() {
                 state.connection.iter().for_each(|connection| connection.request_read());

@@ -1,4 +1,4 @@
-//! One peer's connections and send queues, on the node's thread.
+//! One peer's connections and send queues.
 
 use std::{io, sync::Arc, time::Instant};
 
@@ -16,6 +16,8 @@ pub(crate) struct ChannelState {
     pub is_flush_scheduled: bool,
     /// Nothing is read before this time, also on a later connection.
     pub throttled_until: Option<Instant>,
+    /// Nothing is read until the node has taken earlier messages, also on a later connection.
+    pub are_reads_paused: bool,
 }
 
 pub(crate) struct Peer {

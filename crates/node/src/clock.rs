@@ -9,7 +9,8 @@ use std::{
 
 use meridel_replica::Now;
 use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
 };
 use tokio::io::{Interest, unix::AsyncFd};
 
@@ -38,7 +39,7 @@ impl Clock {
         Now { monotonic_us: self.get_monotonic_us(), unix_ms: unix_time.as_millis() as u64 }
     }
 
-    fn get_monotonic_us(&self) -> u64 {
+    pub(crate) fn get_monotonic_us(&self) -> u64 {
         self.start.elapsed().as_micros() as u64
     }
 
@@ -62,6 +63,11 @@ impl Clock {
         }
         Ok(())
     }
+}
+
+/// Returns the CPU time of the calling thread.
+pub(crate) fn read_thread_cpu_us() -> u64 {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).map_or(0, |time| time.as_micros() as u64)
 }
 
 #[cfg(test)]

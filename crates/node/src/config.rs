@@ -24,6 +24,8 @@ pub struct NodeConfig {
     /// Holds `transport.key` and every `voting*.key`.
     pub key_directory: PathBuf,
     pub data_directory: PathBuf,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub stages: StageMode,
     #[serde(default)]
     pub network: NetworkConfig,
     #[serde(default)]
@@ -36,6 +38,28 @@ pub struct NodeConfig {
     pub replica: Settings,
     #[serde(default, skip_serializing_if = "is_default")]
     pub storage: StoreOptions,
+}
+
+/// Where the client streams, the peers' sockets and the execution of large blocks run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StageMode {
+    /// `Inline` on a small machine. Otherwise `Threads`, but the peers' sockets move only under load.
+    #[default]
+    Auto,
+    /// On the ordering thread.
+    Inline,
+    /// Each on a thread of its own.
+    Threads,
+}
+
+impl StageMode {
+    /// With fewer cores, a stage on its own thread would only take the ordering thread's core.
+    const MIN_STAGED_CORE_COUNT: usize = 4;
+
+    pub(crate) fn has_threads(self, core_count: usize) -> bool {
+        self == Self::Threads || (self == Self::Auto && core_count >= Self::MIN_STAGED_CORE_COUNT)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +115,7 @@ impl NodeConfig {
             genesis: genesis.into(),
             key_directory: "keys".into(),
             data_directory: "data".into(),
+            stages: StageMode::default(),
             network: NetworkConfig::default(),
             api: ApiConfig::default(),
             log: LogConfig::default(),

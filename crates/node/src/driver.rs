@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use foldhash::HashMap;
 use meridel_api::{ApiHandle, Command, Reply, RuntimeThread};
 use meridel_keystore::HsmKey;
-use meridel_network::{Network, NetworkCounters, NetworkEvent};
+use meridel_network::{NetworkCounters, NetworkEvent, NetworkStage};
 use meridel_replica::{
     FatalError, Interceptor, Now, Output, Replica, RequestId, Routed, StoreError, SyncId, VerificationResult,
 };
@@ -23,7 +23,13 @@ use meridel_types::{
 use tokio::{sync::mpsc, task::coop};
 use tracing::warn;
 
-use crate::{client_stage::ClientStage, clock::Clock, executor::Executor, pool::Pool};
+use crate::{
+    client_stage::ClientStage,
+    clock::{Clock, read_thread_cpu_us},
+    executor::Executor,
+    load_monitor::LoadMonitor,
+    pool::Pool,
+};
 
 /// Bounds how long clients can keep the loop from reading its peers.
 const COMMANDS_PER_TURN: usize = 256;
@@ -31,13 +37,23 @@ const COMMANDS_PER_TURN: usize = 256;
 /// In a larger consortium, most keys are too rarely used to justify a table in advance.
 const MAX_PRECOMPUTED_MEMBERS: usize = 64;
 
+/// Under load, a turn starts at most this often. A turn has a fixed cost, and so has each wake-up.
+const MIN_TURN_INTERVAL_US: u64 = 250;
+
+pub(crate) struct StageThreads {
+    pub stream: RuntimeThread,
+    pub network: RuntimeThread,
+    /// If true, the network stays on its thread at light load too.
+    pub is_network_pinned: bool,
+}
+
 /// Fields drop in this order, so peers and clients see the node leave before the store closes.
 pub(crate) struct DriverParts {
-    pub network: Network,
+    pub network: NetworkStage,
     pub api: ApiHandle,
     pub clients: ClientStage,
-    /// `None` if the streams and the client stage run on the ordering thread.
-    pub stream_thread: Option<RuntimeThread>,
+    /// `None` if every stage runs on the ordering thread.
+    pub threads: Option<StageThreads>,
     pub replica: Replica<DiskStore>,
     pub syncs: mpsc::UnboundedReceiver<Result<SyncId, StoreError>>,
     pub pool: Pool,
@@ -60,6 +76,7 @@ pub(crate) struct Driver {
     deadline_us: u64,
     events: Vec<NetworkEvent>,
     routed: Vec<Routed>,
+    load: LoadMonitor,
 }
 
 impl Driver {
@@ -74,6 +91,7 @@ impl Driver {
             deadline_us: 0,
             events: Vec::new(),
             routed: Vec::new(),
+            load: LoadMonitor::default(),
         }
     }
 
@@ -86,7 +104,9 @@ impl Driver {
     }
 
     fn run_turn(&mut self, context: &mut Context<'_>) -> Result<()> {
-        self.parts.network.poll_events(context, &mut self.events);
+        let start_us = self.parts.clock.get_monotonic_us();
+        let is_loaded = self.move_network(start_us);
+        self.parts.network.poll_events(context, &mut self.events)?;
         let now = self.parts.clock.get_now();
         self.handle_syncs(context, now)?;
         while let Poll::Ready(Some(result)) = self.verifications.poll_recv(context) {
@@ -111,7 +131,26 @@ impl Driver {
         }
         self.parts.network.flush_queues();
         self.parts.clients.send_responses(std::mem::take(&mut self.responses));
+        if is_loaded {
+            // This thread has no socket now, and the other threads' queues collect its input.
+            let resume_us = self.deadline_us.min(start_us + MIN_TURN_INTERVAL_US);
+            std::thread::sleep(Duration::from_micros(
+                resume_us.saturating_sub(self.parts.clock.get_monotonic_us()),
+            ));
+        }
         Ok(self.parts.clock.schedule_wake(context, self.deadline_us)?)
+    }
+
+    /// Gives the network the thread that suits the load. Returns true under load, if it has its own thread.
+    fn move_network(&mut self, now_us: u64) -> bool {
+        let Some(threads) = &self.parts.threads else { return false };
+        let is_loaded = self.load.update_load(now_us, read_thread_cpu_us);
+        if is_loaded || threads.is_network_pinned {
+            self.parts.network.move_to_thread(&threads.network.runtime);
+        } else {
+            self.parts.network.move_inline();
+        }
+        is_loaded
     }
 
     fn handle_syncs(&mut self, context: &mut Context<'_>, now: Now) -> Result<(), FatalError> {
@@ -179,7 +218,7 @@ impl Driver {
         let mut newest_members = None;
         for output in replica.drain_outputs() {
             match (output, &mut *interceptor) {
-                (Output::Send { recipients, message }, None) => network.send_message(&recipients, &message),
+                (Output::Send { recipients, message }, None) => network.send_message(recipients, message),
                 (Output::Send { recipients, message }, Some(interceptor)) => {
                     for recipient in recipients {
                         let outgoing = Routed::Outgoing { recipient, message: message.clone() };
@@ -230,16 +269,16 @@ impl Driver {
     fn apply_members(&mut self, now: Now, members: Arc<Vec<MemberRecord>>) {
         let NodeStatus { bank, epoch, .. } = self.parts.replica.get_status(now);
         check_transport_key(&members, bank, self.parts.transport_key, epoch);
-        // A peer whose key is being removed still gets the messages of the epoch that just ended.
-        self.parts.network.flush_queues();
         self.parts.network.set_members(&members, epoch, &mut self.events);
         precompute_tables(&members);
         self.parts.api.set_members(members);
-        // The replica checks no signature of a batch for which it has no room, which saves an overloaded small machine time.
-        if self.parts.stream_thread.is_some() {
+        // A small machine leaves signatures to the replica, which checks none that it has no room for.
+        if self.parts.threads.is_some() {
             self.parts.clients.set_preverifier(self.parts.replica.create_preverifier());
         }
         self.handle_network_events(now);
+        // The next turn subscribes to the network again.
+        self.deadline_us = 0;
     }
 }
 
@@ -248,12 +287,12 @@ fn deliver_routed(
     now: Now,
     routed: &mut Vec<Routed>,
     replica: &mut Replica<DiskStore>,
-    network: &mut Network,
+    network: &mut NetworkStage,
 ) -> bool {
     let mut has_new_input = false;
     for message in routed.drain(..) {
         match message {
-            Routed::Outgoing { recipient, message } => network.send_message(&[recipient], &message),
+            Routed::Outgoing { recipient, message } => network.send_message(vec![recipient], message),
             Routed::Incoming { sender, message } => {
                 replica.handle_message(now, sender, message);
                 has_new_input = true;

@@ -7,6 +7,7 @@ mod clock;
 mod config;
 mod driver;
 mod executor;
+mod load_monitor;
 mod logging;
 mod pool;
 mod startup;

@@ -7,7 +7,7 @@ use meridel_api::{
     ApiContext, COMMAND_CAPACITY, CredentialReloader, LogWriter, RuntimeThread, listen_for_reloads, start_api,
 };
 use meridel_keystore::{FoundingRecord, read_genesis, read_node_keys};
-use meridel_network::Network;
+use meridel_network::{Network, NetworkStage};
 use meridel_replica::{Interceptor, Replica, ReplicaConfig};
 use meridel_storage::DiskStore;
 use meridel_types::KeyHandle;
@@ -19,10 +19,10 @@ use tokio::{
 use tracing::{error, info, warn};
 
 use crate::{
-    NodeConfig,
+    NodeConfig, StageMode,
     client_stage::ClientStage,
     clock::Clock,
-    driver::{Driver, DriverParts},
+    driver::{Driver, DriverParts, StageThreads},
     executor::{Executor, MIN_JOB_BYTES},
     logging::install_subscriber,
     pool::Pool,
@@ -33,8 +33,6 @@ const RESERVED_FILE_COUNT: u64 = 640;
 const API_LISTENER_COUNT: u64 = 2;
 /// For each member, two connections, and two handshakes in each direction.
 const FILES_PER_MEMBER: u64 = 6;
-/// With fewer cores, a stage on its own thread would only take the ordering thread's core.
-const MIN_STAGED_CORE_COUNT: usize = 4;
 /// `mi_option_purge_delay`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 /// Free memory returns to the kernel this often. With the default of 1 s, a busy node faults the same pages in again each second.
@@ -155,7 +153,8 @@ async fn start_driver(
         .with_context(|| format!("cannot open the data directory {}", data_directory.display()))?;
     let clock = Clock::new()?;
     let core_count = std::thread::available_parallelism()?.get();
-    let executor = (core_count >= MIN_STAGED_CORE_COUNT).then(|| Executor::start(store.get_table_reader()));
+    let has_threads = config.stages.has_threads(core_count);
+    let executor = has_threads.then(|| Executor::start(store.get_table_reader()));
     let executor = executor.transpose().context("cannot start the executor thread")?;
     config.replica.min_execution_job_bytes = executor.as_ref().map(|_| MIN_JOB_BYTES);
     let replica_config = ReplicaConfig {
@@ -174,9 +173,16 @@ async fn start_driver(
     let (command_sender, commands) = mpsc::channel(COMMAND_CAPACITY);
     let context =
         ApiContext { genesis, bank, transport_key: keys.transport_key.clone(), commands: command_sender };
-    let stream_thread = (core_count >= MIN_STAGED_CORE_COUNT).then(|| RuntimeThread::spawn("stream"));
-    let stream_thread = stream_thread.transpose().context("cannot start the stream thread")?;
-    let stream_runtime = stream_thread.as_ref().map_or_else(Handle::current, |thread| thread.runtime.clone());
+    let spawn_threads = || {
+        anyhow::Ok(StageThreads {
+            stream: RuntimeThread::spawn("stream").context("cannot start the stream thread")?,
+            network: RuntimeThread::spawn("network").context("cannot start the network thread")?,
+            is_network_pinned: config.stages == StageMode::Threads,
+        })
+    };
+    let threads = has_threads.then(spawn_threads).transpose()?;
+    let stream_runtime =
+        threads.as_ref().map_or_else(Handle::current, |threads| threads.stream.runtime.clone());
     let pool = Pool::start(core_count).context("cannot start the verifier threads")?;
     let clients = ClientStage::start(&stream_runtime, commands, pool.clone());
     let api = stream_runtime.spawn(start_api(config.api, context)).await??;
@@ -194,11 +200,11 @@ async fn start_driver(
     let transport_key = keys.transport_key.get_public_key();
     let reloader = api.reloader.clone();
     let parts = DriverParts {
-        network,
+        network: NetworkStage::new(network),
         api,
         replica,
         clients,
-        stream_thread,
+        threads,
         syncs,
         pool,
         executor,

@@ -4,3 +4,4 @@ mod delivery;
 mod harness;
 mod membership;
 mod misbehavior;
+mod stage;

@@ -1,0 +1,161 @@
+//! Drives the network on its own thread, and reads no further ahead of the node than the budgets allow.
+
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use foldhash::HashMap;
+use meridel_replica::{Channel, Message};
+use meridel_types::BankId;
+use tokio::{sync::mpsc, task::coop};
+
+use crate::{Network, NetworkCounters, NetworkEvent};
+
+/// A connection is not read while this much of it waits for the node. One read can exceed it.
+pub(crate) const MAX_PEER_QUEUE_BYTES: usize = 256 << 10;
+/// Beyond this total the network stands still, as it does on a thread that is busy. That includes heartbeats,
+/// so peers notice a node that hangs.
+pub(crate) const MAX_QUEUE_BYTES: usize = 4 << 20;
+/// Bounds the number of rounds. A decoded message also takes more memory than its encoding.
+const EVENT_OVERHEAD_BYTES: usize = 256;
+pub(super) const MAX_ROUND_COUNT: usize = MAX_QUEUE_BYTES / EVENT_OVERHEAD_BYTES;
+
+pub(super) enum Command {
+    Send { recipients: Vec<BankId>, message: Message },
+    Throttle { bank: BankId, channel: Channel, duration: Duration },
+}
+
+/// The result of one turn of the node.
+#[derive(Default)]
+pub(super) struct CommandGroup {
+    pub commands: Vec<Command>,
+    pub byte_count: usize,
+    /// The number of further rounds that the node has taken from its queue.
+    pub released_round_count: usize,
+}
+
+/// The result of one call of [`Network::poll_events`].
+pub(super) struct Round {
+    pub events: Vec<NetworkEvent>,
+    pub byte_count: usize,
+    pub counters: NetworkCounters,
+}
+
+/// Queued bytes of one connection.
+type Charge = ((BankId, Channel), usize);
+
+pub(super) struct Worker {
+    network: Network,
+    groups: mpsc::UnboundedReceiver<CommandGroup>,
+    outgoing_bytes: Arc<AtomicUsize>,
+    rounds: mpsc::Sender<Round>,
+    /// By round that the node has not released, the oldest first.
+    charges: VecDeque<Vec<Charge>>,
+    peer_queue_bytes: HashMap<(BankId, Channel), usize>,
+    queue_bytes: usize,
+}
+
+fn compute_charge(event: &NetworkEvent) -> Charge {
+    let (connection, byte_count) = match event {
+        NetworkEvent::Message { sender, message } => {
+            ((*sender, message.get_channel()), message.compute_encoded_length())
+        }
+        NetworkEvent::Connection { peer, .. } => ((*peer, Channel::Control), 0),
+        NetworkEvent::DiscardedBytes { peer, channel, .. } => ((*peer, *channel), 0),
+    };
+    (connection, byte_count + EVENT_OVERHEAD_BYTES)
+}
+
+impl Worker {
+    pub(super) fn new(
+        network: Network,
+        groups: mpsc::UnboundedReceiver<CommandGroup>,
+        rounds: mpsc::Sender<Round>,
+        outgoing_bytes: Arc<AtomicUsize>,
+    ) -> Self {
+        let (charges, peer_queue_bytes) = Default::default();
+        Self { network, groups, outgoing_bytes, rounds, charges, peer_queue_bytes, queue_bytes: 0 }
+    }
+
+    /// Returns the network once the node has closed the queue of commands.
+    pub(super) async fn run(mut self) -> Network {
+        self.network.register_sockets();
+        // Each turn bounds its own work and then yields. Tokio's budget would split a broadcast.
+        coop::unconstrained(poll_fn(|context| self.run_turn(context))).await;
+        self.release_rounds(self.charges.len());
+        self.network
+    }
+
+    fn run_turn(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        while let Poll::Ready(group) = self.groups.poll_recv(context) {
+            let Some(group) = group else {
+                self.network.flush_queues();
+                return Poll::Ready(());
+            };
+            self.apply_group(group);
+        }
+        self.network.flush_queues();
+        if self.queue_bytes < MAX_QUEUE_BYTES {
+            let mut events = Vec::new();
+            self.network.poll_events(context, &mut events);
+            self.queue_round(events);
+            self.network.flush_queues();
+        }
+        Poll::Pending
+    }
+
+    fn apply_group(&mut self, group: CommandGroup) {
+        for command in group.commands {
+            match command {
+                Command::Send { recipients, message } => self.network.send_message(&recipients, &message),
+                Command::Throttle { bank, channel, duration } => {
+                    self.network.throttle_peer(bank, channel, duration)
+                }
+            }
+        }
+        self.outgoing_bytes.fetch_sub(group.byte_count, Relaxed);
+        self.release_rounds(group.released_round_count);
+    }
+
+    fn queue_round(&mut self, events: Vec<NetworkEvent>) {
+        if events.is_empty() {
+            return;
+        }
+        let mut charges = Vec::<Charge>::new();
+        for (connection, byte_count) in events.iter().map(compute_charge) {
+            match charges.last_mut() {
+                Some(last) if last.0 == connection => last.1 += byte_count,
+                _ => charges.push((connection, byte_count)),
+            }
+        }
+        for &(connection @ (bank, channel), byte_count) in &charges {
+            let peer_bytes = self.peer_queue_bytes.entry(connection).or_default();
+            *peer_bytes += byte_count;
+            self.network.set_reads_paused(bank, channel, *peer_bytes >= MAX_PEER_QUEUE_BYTES);
+        }
+        let byte_count = charges.iter().map(|(_, byte_count)| byte_count).sum();
+        self.queue_bytes += byte_count;
+        self.charges.push_back(charges);
+        let round = Round { events, byte_count, counters: self.network.get_counters() };
+        assert!(
+            self.rounds.try_send(round).is_ok(),
+            "MAX_QUEUE_BYTES bounds the rounds, and the node keeps their receiver"
+        );
+    }
+
+    fn release_rounds(&mut self, round_count: usize) {
+        for (connection @ (bank, channel), byte_count) in self.charges.drain(..round_count).flatten() {
+            let peer_bytes = self.peer_queue_bytes.entry(connection).or_default();
+            *peer_bytes -= byte_count;
+            self.queue_bytes -= byte_count;
+            self.network.set_reads_paused(bank, channel, *peer_bytes >= MAX_PEER_QUEUE_BYTES);
+        }
+    }
+}
