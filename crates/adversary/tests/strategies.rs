@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, num::NonZero};
 
 use meridel_adversary::strategy::{Placement, Strategy};
-use meridel_types::{BankId, testing::TestConsortium};
+use meridel_consensus::LeaderSchedule;
+use meridel_types::{BankId, RuleSet, testing::TestConsortium};
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 
 fn list_banks(indexes: impl IntoIterator<Item = usize>) -> Vec<BankId> {
@@ -49,15 +50,38 @@ fn a_zero_interval_and_an_unknown_field_are_refused() {
 #[test]
 fn a_placement_stays_within_the_fault_bound_and_the_floor() {
     let stride = NonZero::new(2).unwrap();
-    let placement = Placement { voter_percent: 50, first_offset: 1, stride, excluded_percent: 50 };
+    let placement =
+        Placement { voter_percent: 50, first_offset: 1, stride, excluded_percent: 50, rotation_offset: 0 };
     let (genesis, leader) = (TestConsortium::new(31, 7).genesis, BankId::from_devnet_index(21));
-    let coalition = placement.select_coalition(&genesis, leader);
-    assert_eq!((coalition.voters, coalition.excluded), (list_banks([22, 24, 26, 1]), list_banks(27..31)));
+    let coalition = placement.select_coalition(&genesis, 0, 21, leader);
+    let schedule = LeaderSchedule::new(0, 27, 7, RuleSet::from_version(genesis.version));
+    let expected = [22, 24, 26, schedule.list_next_leaders(21)[7].into()];
+    assert_eq!((coalition.voters, coalition.excluded), (list_banks(expected), list_banks(27..31)));
 
     let stride = NonZero::<u8>::MAX;
-    let largest = Placement { voter_percent: 255, first_offset: 255, stride, excluded_percent: 255 };
-    let coalition = largest.select_coalition(&genesis, leader);
+    let largest = Placement {
+        voter_percent: 255,
+        first_offset: 255,
+        stride,
+        excluded_percent: 255,
+        rotation_offset: u16::MAX,
+    };
+    let coalition = largest.select_coalition(&genesis, 0, 21, leader);
     assert_eq!((coalition.voters.len(), coalition.excluded.len()), (7, 31 - 22));
     assert_eq!(BTreeSet::from_iter(coalition.list_members()).len(), 16);
     assert_eq!(largest.select_excluded(&TestConsortium::new(31, 10).genesis), []);
+}
+
+#[test]
+fn a_placement_follows_the_order_of_its_rotation() {
+    let (genesis, epoch, view) = (TestConsortium::new(31, 7).genesis, 2, 33);
+    let schedule = LeaderSchedule::new(epoch, 31, 7, RuleSet::from_version(genesis.version));
+    let leaders = list_banks((view..view + 7).map(|view| schedule.find_leader(view).into()));
+    let stride = NonZero::<u8>::MIN;
+    let informed =
+        Placement { voter_percent: 100, first_offset: 0, stride, excluded_percent: 0, rotation_offset: 0 };
+    assert_eq!(informed.select_coalition(&genesis, epoch, view, leaders[0]).voters, leaders);
+    let later =
+        Placement { rotation_offset: 1, ..informed }.select_coalition(&genesis, epoch, view, leaders[0]);
+    assert!(later.voters[0] == leaders[0] && later.voters.len() == 7 && later.voters != leaders, "{later:?}");
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    Certificate, Hash, Header, Membership, Rank, SignedStatement, StatementKind, TimeoutCertificate,
+    Certificate, Hash, Header, Membership, Rank, RuleSet, SignedStatement, StatementKind, TimeoutCertificate,
     TimeoutStatement, Verified, VoteSignature, VoterIndex, VotingKeyHandle,
 };
 
@@ -82,6 +82,7 @@ struct Signed {
 #[derive(Clone, Debug)]
 pub struct Signer {
     membership: Arc<Membership>,
+    leader_schedule: LeaderSchedule,
     key: Option<(VoterIndex, VotingKeyHandle)>,
     genesis: BlockRef,
     view: u64,
@@ -96,9 +97,10 @@ pub struct Signer {
 
 impl Signer {
     /// Creates the signer of a starting node, which signs nothing until [`Self::set_fence`].
-    /// It uses the one of `keys` that `membership` names.
+    /// It uses the one of `keys` that `membership` names. `rules` are those under which the epoch has opened.
     pub fn new(
         membership: Arc<Membership>,
+        rules: RuleSet,
         genesis: BlockRef,
         keys: &[impl Clone + Into<VotingKeyHandle>],
     ) -> Self {
@@ -109,6 +111,7 @@ impl Signer {
         });
         Self {
             durable: DurableState { epoch: membership.get_epoch(), ..DurableState::default() },
+            leader_schedule: LeaderSchedule::from_membership(&membership, rules),
             membership,
             key,
             genesis,
@@ -126,13 +129,14 @@ impl Signer {
         &self,
         certificate: &Verified<Certificate>,
         next: Arc<Membership>,
+        rules: RuleSet,
         genesis: BlockRef,
         keys: &[impl Clone + Into<VotingKeyHandle>],
     ) -> Option<Self> {
         let closes_epoch = certificate.kind == StatementKind::Commit
             && certificate.header.epoch == self.get_epoch()
             && certificate.header.ledger.next_membership == Some(next.get_hash());
-        let mut signer = closes_epoch.then(|| Self::new(next, genesis, keys))?;
+        let mut signer = closes_epoch.then(|| Self::new(next, rules, genesis, keys))?;
         match self.fence {
             Fence::Unknown | Fence::Set { is_needed_again: true, .. } => {
                 signer.has_lost_data = self.has_lost_data
@@ -142,14 +146,15 @@ impl Signer {
         Some(signer)
     }
 
-    pub fn get_leader_schedule(&self) -> LeaderSchedule {
-        LeaderSchedule::from_membership(&self.membership)
+    pub fn get_leader_schedule(&self) -> &LeaderSchedule {
+        &self.leader_schedule
     }
 
     /// Returns a value that is equal for two signers only if they behave alike, for model checking.
     pub fn build_fingerprint(&self) -> impl Eq + std::hash::Hash + use<> {
         let Self {
             membership,
+            leader_schedule: _,
             key: _,
             genesis,
             view,
@@ -235,6 +240,7 @@ impl Signer {
     fn enter_view(&mut self, view: u64) {
         if view > self.view {
             (self.view, self.signed) = (view, Signed::default());
+            self.leader_schedule.cache_view(view);
         }
     }
 
@@ -318,7 +324,7 @@ impl Signer {
 
     /// Consensus rule 1: the leader signs at most one proposal for each height of its view.
     pub fn sign_proposal(&mut self, header: &Header) -> Result<SignedStatement, SignerRefusal> {
-        let leader = self.get_leader_schedule().find_leader(self.view);
+        let leader = self.leader_schedule.find_leader(self.view);
         require(self.get_index() == Some(leader), SignerRefusal::NotTheLeader)?;
         self.check_header(header, self.signed.proposal_height)?;
         self.signed.proposal_height = header.height;

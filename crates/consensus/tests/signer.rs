@@ -9,7 +9,7 @@ use meridel_types::{
     StatementKind::{self, Commit, Prepare},
     VotingKeyHandle,
 };
-use support::{Fixture, VIEW, build_child, sync_signer};
+use support::{Fixture, RULES, VIEW, build_child, sync_signer};
 
 /// Votes for `header` as the first block of its view, on the epoch's genesis.
 fn vote_on_genesis(
@@ -27,13 +27,14 @@ fn vote_on_genesis(
 fn cross_boundary(fixture: &Fixture, signer: &Signer, kind: StatementKind, header: Header) -> Option<Signer> {
     let next = fixture.build_next_membership();
     let genesis = BlockRef::from_epoch_start(&next, header.ledger);
-    signer.enter_next_epoch(&fixture.certify_block(kind, header), next, genesis, fixture.get_keys(0))
+    signer.enter_next_epoch(&fixture.certify_block(kind, header), next, RULES, genesis, fixture.get_keys(0))
 }
 
 #[test]
 fn a_node_without_a_voting_key_signs_nothing() {
     let fixture = Fixture::new();
-    let mut signer = Signer::new(Arc::clone(&fixture.membership), fixture.genesis, &fixture.get_keys(0)[..0]);
+    let mut signer =
+        Signer::new(Arc::clone(&fixture.membership), RULES, fixture.genesis, &fixture.get_keys(0)[..0]);
     signer.set_fence();
     signer.adopt_timeouts(&fixture.certify_timeouts(VIEW - 1, Rank::default()));
     let header = build_child(&fixture.genesis, VIEW, 0);
@@ -261,12 +262,13 @@ impl ExternalKey for Device {
 #[test]
 fn statement_counts_as_signed_once_an_external_key_was_asked() {
     let fixture = Fixture::new();
-    let leader = meridel_consensus::LeaderSchedule::from_membership(&fixture.membership).find_leader(VIEW);
+    let leader =
+        meridel_consensus::LeaderSchedule::from_membership(&fixture.membership, RULES).find_leader(VIEW);
     let key = SecretKey::from_seed(fixture.get_keys(leader)[0].get_seed());
     let device = Arc::new(Device { key, state: Mutex::new(DeviceState::Healthy) });
     let keys: [VotingKeyHandle; 1] = [KeyHandle::External(device.clone())];
     let [first, second] = [0, 1].map(|payload| build_child(&fixture.genesis, VIEW, payload));
-    let mut fresh = Signer::new(Arc::clone(&fixture.membership), fixture.genesis, &keys);
+    let mut fresh = Signer::new(Arc::clone(&fixture.membership), RULES, fixture.genesis, &keys);
     fresh.set_fence();
     fresh.adopt_timeouts(&fixture.certify_timeouts(VIEW - 1, Rank::default()));
     let sign_all = |signer: &mut Signer, header: &Header, state| {

@@ -331,6 +331,11 @@ pub struct StrategyArguments {
     /// The index of the bank that leads at the start. The placement is relative to it.
     #[arg(long)]
     leader: usize,
+    /// The epoch and the view at the start, which select the order of the next leaders.
+    #[arg(long, default_value_t = 0)]
+    epoch: u64,
+    #[arg(long, default_value_t = 0)]
+    view: u64,
     /// When the rules start to apply, in Unix milliseconds [default: now].
     #[arg(long)]
     start_at_ms: Option<u64>,
@@ -357,7 +362,7 @@ impl fmt::Display for PlacedCoalition {
 
 pub fn schedule_strategy(arguments: &StrategyArguments) -> Result<PlacedCoalition> {
     let (strategy, cluster) = (read_strategy(&arguments.file)?, Cluster::open(&arguments.cluster, None)?);
-    let coalition = cluster.place_coalition(&strategy, arguments.leader)?;
+    let coalition = cluster.place_coalition(&strategy, arguments.epoch, arguments.view, arguments.leader)?;
     let start_ms = arguments.start_at_ms.unwrap_or_else(get_unix_ms);
     let end_ms = start_ms.saturating_add(arguments.duration_s.as_millis() as u64);
     cluster.schedule_strategy(&strategy, &coalition, start_ms..end_ms)?;

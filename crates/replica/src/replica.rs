@@ -104,7 +104,12 @@ impl<S: Store> Replica<S> {
     pub fn new(config: ReplicaConfig, store: S, recovered: Recovered, now: Now) -> Result<Self, FatalError> {
         let ledger = Ledger::new(Arc::clone(&config.genesis))?;
         let genesis = BlockRef::from_epoch_start(ledger.get_membership(), ledger.compute_commitment());
-        let signer = Signer::new(Arc::clone(ledger.get_membership()), genesis, &config.voting_keys);
+        let signer = Signer::new(
+            Arc::clone(ledger.get_membership()),
+            ledger.get_epoch_rule_set(),
+            genesis,
+            &config.voting_keys,
+        );
         let epoch = EpochState::new(&ledger, signer, config.bank);
         let quorums = Quorums::from(&*epoch.membership);
         let lanes = Lanes::new(0, quorums, None, Hash::ZERO);

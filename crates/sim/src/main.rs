@@ -44,6 +44,9 @@ struct ScheduleArguments {
     /// The number of voters in every schedule [default: drawn from the seed]
     #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(4..=1000))]
     voters: Option<usize>,
+    /// Takes the cluster, its faulty voters and the mix of actions from this seed, to repeat a rare failure.
+    #[arg(long)]
+    plan_seed: Option<u64>,
 }
 
 #[derive(Args)]
@@ -141,7 +144,12 @@ impl LoadArguments {
 
 impl ScheduleArguments {
     fn build_options(&self, is_traced: bool) -> ScheduleOptions {
-        ScheduleOptions { voter_count: self.voters, is_traced, ..ScheduleOptions::default() }
+        ScheduleOptions {
+            voter_count: self.voters,
+            plan_seed: self.plan_seed,
+            is_traced,
+            ..ScheduleOptions::default()
+        }
     }
 }
 

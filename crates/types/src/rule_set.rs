@@ -27,6 +27,8 @@ pub struct RuleSet {
 
     /// The entry that starts this version closes its epoch, and the state records under which version each epoch opens.
     pub starts_with_epoch: bool,
+    /// Each rotation of leaders has another order, in the epochs that open under this version.
+    pub shuffles_leaders: bool,
     /// The conditions `cancellation` and `utc_offset_minutes`.
     pub has_cancellations: bool,
     /// The motions `freeze`, `unfreeze`, `suspend` and `reinstate`.
@@ -48,6 +50,7 @@ impl RuleSet {
             refuses_displaced_retries: version >= 3,
 
             starts_with_epoch: version >= 4,
+            shuffles_leaders: version >= 4,
             has_cancellations: version >= 4,
             has_controls: version >= 4,
         }

@@ -72,6 +72,7 @@ impl<R: Rng> Generator<'_, R> {
             first_offset: self.choose_or_default(&[0, 1, 2, 3]),
             stride: NonZero::<u8>::MIN.saturating_add(self.choose_or_default(&[0, 1, 2, 3])),
             excluded_percent: self.choose_or_default(&[0, 50, 100]),
+            rotation_offset: 0,
         }
     }
 

@@ -11,8 +11,9 @@ mod synthesis;
 
 use std::{fmt, num::NonZero};
 
+use meridel_consensus::LeaderSchedule;
 use meridel_replica::Message;
-use meridel_types::{BankId, Genesis, StatementKind};
+use meridel_types::{BankId, Genesis, RuleSet, StatementKind};
 use serde::{Deserialize, Serialize};
 
 pub use self::interceptor::build_strategy_interceptor;
@@ -45,6 +46,10 @@ pub struct Placement {
     pub stride: NonZero<u8>,
     /// The faulty members without a vote as a share of the exclusions that fit, rounded down.
     pub excluded_percent: u8,
+    /// `first_offset` and `stride` count in the order of this many rotations later. With 0 the coalition has
+    /// chosen its members for the current order, which is the worst case.
+    #[serde(default)]
+    pub rotation_offset: u16,
 }
 
 /// The faulty members. They coordinate through this list, the view and their wall clocks.
@@ -462,14 +467,23 @@ impl Placement {
         members[members.len() - count..].iter().map(|member| member.bank).collect()
     }
 
-    /// `leader` leads after the exclusions.
-    pub fn select_coalition(&self, genesis: &Genesis, leader: BankId) -> Coalition {
+    /// `leader` leads after the exclusions, in `epoch` and in the rotation of `view`.
+    pub fn select_coalition(&self, genesis: &Genesis, epoch: u64, view: u64, leader: BankId) -> Coalition {
         let excluded = self.select_excluded(genesis);
         let members = &genesis.members[..genesis.members.len() - excluded.len()];
         let count = compute_share(genesis.fault_bound.into(), self.voter_percent);
         let stride = usize::from(self.stride.get()).min(members.len() / count.max(1));
-        let leader_index = members.iter().position(|member| member.bank == leader).unwrap_or(0);
-        let leaders = members.iter().cycle().skip(leader_index + usize::from(self.first_offset));
+        let rules = RuleSet::from_version(genesis.version);
+        let schedule = LeaderSchedule::new(epoch, members.len(), genesis.fault_bound, rules);
+        let first_view =
+            (view / members.len() as u64 + u64::from(self.rotation_offset)) * members.len() as u64;
+        let leader_offset = schedule
+            .list_next_leaders(first_view)
+            .into_iter()
+            .position(|voter| members[usize::from(voter)].bank == leader);
+        let order = schedule.list_next_leaders(first_view + leader_offset.unwrap_or(0) as u64);
+        let leaders =
+            order.iter().cycle().skip(self.first_offset.into()).map(|voter| &members[usize::from(*voter)]);
         Coalition {
             voters: leaders.step_by(stride).take(count).map(|member| member.bank).collect(),
             excluded,

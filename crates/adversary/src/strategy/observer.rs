@@ -19,7 +19,7 @@ const KEPT_BATCH_COUNT: usize = 2048;
 pub struct Observer {
     pub bank: BankId,
     pub coalition: Coalition,
-    /// The members of genesis, in the order in which they lead.
+    /// The members of genesis, in the order of their first voter indexes.
     members: Vec<BankId>,
     pub voters: Vec<BankId>,
     pub honest_voters: Vec<BankId>,
@@ -82,9 +82,11 @@ impl Observer {
             (self.fault_bound, self.view_start_us) = (status.fault_bound.into(), now.monotonic_us);
             self.timeout_senders.clear();
         }
-        let schedule = LeaderSchedule::new(status.epoch, self.voters.len());
+        let mut schedule = LeaderSchedule::from_status(&status);
+        schedule.cache_view(status.view);
         let leader_index = self.voters.iter().position(|bank| *bank == status.leader).unwrap_or(0);
-        let offset = leader_index + self.voters.len() - usize::from(schedule.find_leader(status.view));
+        let offset = leader_index + self.voters.len()
+            - usize::from(schedule.find_leader(status.view)) % self.voters.len();
         self.leader_schedule = Some((schedule, offset));
         (self.progress.ledger_size, self.progress.committed_rank) =
             (status.ledger_size, status.committed_rank);
@@ -176,7 +178,7 @@ impl Observer {
 
     /// Returns this member before the first status.
     fn find_leader_of(&self, view: u64) -> BankId {
-        let Some((schedule, offset)) = self.leader_schedule else { return self.bank };
+        let Some((schedule, offset)) = &self.leader_schedule else { return self.bank };
         self.voters[(offset + usize::from(schedule.find_leader(view))) % self.voters.len()]
     }
 

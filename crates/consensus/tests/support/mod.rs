@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use meridel_consensus::{BlockRef, Signer};
 use meridel_types::{
-    Certificate, Hash, Header, LedgerCommitment, Membership, MembershipDelta, Rank, StatementKind,
-    TimeoutCertificate, TimeoutStatement, Verified, VoteSignature, VoterIndex, VotingSecretKey,
-    testing::TestConsortium,
+    Certificate, Hash, Header, LedgerCommitment, Membership, MembershipDelta, RULES_VERSION, Rank, RuleSet,
+    StatementKind, TimeoutCertificate, TimeoutStatement, Verified, VoteSignature, VoterIndex,
+    VotingSecretKey, testing::TestConsortium,
 };
 
 /// The first view above the fence of a first boot. Voter 2 leads it.
 pub const VIEW: u64 = 2;
+pub const RULES: RuleSet = RuleSet::from_version(RULES_VERSION);
 
 /// Four voters in epoch 0.
 pub struct Fixture {
@@ -56,7 +57,7 @@ impl Fixture {
     }
 
     pub fn start_signer(&self, voter: VoterIndex) -> Signer {
-        Signer::new(Arc::clone(&self.membership), self.genesis, self.get_keys(voter))
+        Signer::new(Arc::clone(&self.membership), RULES, self.genesis, self.get_keys(voter))
     }
 
     /// Returns a signer that has recovered and entered `VIEW`.

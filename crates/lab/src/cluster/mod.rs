@@ -313,8 +313,14 @@ impl Cluster {
 
     /// Needs no quorum. The leader may be down, if the others have not yet replaced it.
     pub fn find_leader(&self) -> Result<usize> {
+        Ok(self.find_leader_status()?.0)
+    }
+
+    /// Returns the leader, and the status that names it.
+    pub fn find_leader_status(&self) -> Result<(usize, NodeStatus)> {
         wait_until("a node to name the leader", Duration::from_secs(10), || {
-            self.find_index(self.fetch_newest_status()?.leader)
+            let status = self.fetch_newest_status()?;
+            Some((self.find_index(status.leader)?, status))
         })
     }
 

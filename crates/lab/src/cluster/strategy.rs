@@ -23,11 +23,17 @@ impl Cluster {
         self.find_indexes(&strategy.placement.select_excluded(self.get_genesis()))
     }
 
-    /// `leader` leads after the exclusions.
-    pub fn place_coalition(&self, strategy: &Strategy, leader: usize) -> Result<Coalition> {
+    /// `leader` leads after the exclusions, in `epoch` and in the rotation of `view`.
+    pub fn place_coalition(
+        &self,
+        strategy: &Strategy,
+        epoch: u64,
+        view: u64,
+        leader: usize,
+    ) -> Result<Coalition> {
         let voter_count = self.get_voter_count() - self.select_excluded(strategy).len();
         ensure!(leader < voter_count, "the leader is bank {leader}, expected a voter below {voter_count}");
-        Ok(strategy.placement.select_coalition(self.get_genesis(), self.get_bank_id(leader)))
+        Ok(strategy.placement.select_coalition(self.get_genesis(), epoch, view, self.get_bank_id(leader)))
     }
 
     pub fn list_honest_banks(&self, coalition: &Coalition) -> Vec<usize> {

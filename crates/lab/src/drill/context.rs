@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meridel_adversary::strategy::Coalition;
 use meridel_client::VerifiedRead;
+use meridel_consensus::LeaderSchedule;
 use meridel_types::api::{FlagList, NodePhase};
 use serde::Serialize;
 
@@ -263,10 +264,11 @@ impl Drill<'_> {
             .collect::<Result<_, _>>()?)
     }
 
-    /// Returns the leader and its successors, `count` in all. It holds in the first epoch.
+    /// Returns the leader and its successors, `count` in all. It holds while the voters are those of genesis.
     pub fn select_leaders(&self, count: usize) -> Result<Vec<usize>> {
-        let first = self.cluster.find_leader()?;
-        Ok((first..first + count).map(|index| index % self.cluster.get_voter_count()).collect())
+        let (_, status) = self.cluster.find_leader_status()?;
+        let leaders = LeaderSchedule::from_status(&status).list_next_leaders(status.view);
+        Ok(leaders.into_iter().take(count).map(usize::from).collect())
     }
 
     /// Returns `count` live voters, spread evenly, that neither lead nor are in `ignored_banks`.

@@ -19,7 +19,8 @@ pub fn prepare_coalition(cluster: &Cluster, options: &DrillOptions) -> Result<Co
     }
     // The read commits in the newest epoch, so its leader is known.
     cluster.read_ledger(options.timeout_s)?;
-    cluster.place_coalition(strategy, cluster.find_leader()?)
+    let (leader, status) = cluster.find_leader_status()?;
+    cluster.place_coalition(strategy, status.epoch, status.view, leader)
 }
 
 pub fn follow_strategy(drill: &Drill<'_>) -> Result<()> {

@@ -4,12 +4,15 @@
 use std::{hash::Hash, sync::Arc};
 
 use meridel_consensus::{Fence, Signer, VerifiedJustification};
-use meridel_types::{Rank, StatementKind, VotingSecretKey};
+use meridel_types::{RULES_VERSION, Rank, RuleSet, StatementKind, VotingSecretKey};
 
 use super::{
     bounds::{Behavior, Disk},
     universe::{Subject, Universe, compute_subject_id},
 };
+
+/// The rules select only the order of leaders, and the model lets any block be proposed in any view.
+const RULES: RuleSet = RuleSet::from_version(RULES_VERSION);
 
 /// The progress that recovery answers claim.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -95,9 +98,10 @@ impl Voter {
     pub fn new(universe: &Universe, bank_index: usize, behavior: Behavior) -> Self {
         let ((membership, genesis, certificate), epoch) = (&universe.setup, &universe.epochs[0]);
         let keys = get_keys(universe, bank_index);
-        let mut signer = Signer::new(Arc::clone(membership), *genesis, keys);
+        let mut signer = Signer::new(Arc::clone(membership), RULES, *genesis, keys);
         signer.set_fence();
-        let signer = signer.enter_next_epoch(certificate, Arc::clone(&epoch.membership), epoch.genesis, keys);
+        let signer =
+            signer.enter_next_epoch(certificate, Arc::clone(&epoch.membership), RULES, epoch.genesis, keys);
         let has_disk = matches!(behavior, Behavior::Restarting { disk: Disk::Current, .. });
         Self {
             bank_index,
@@ -118,7 +122,7 @@ impl Voter {
         let synced = self.synced.unwrap_or_default();
         let epoch = &universe.epochs[synced.epoch_index];
         let keys = get_keys(universe, self.bank_index);
-        let mut signer = Signer::new(Arc::clone(&epoch.membership), epoch.genesis, keys);
+        let mut signer = Signer::new(Arc::clone(&epoch.membership), RULES, epoch.genesis, keys);
         let highest_id =
             synced.highest_block_index.map(|index| compute_subject_id(index, StatementKind::Prepare));
         if let Some((_, certificate)) = highest_id.and_then(|id| universe.find_block(id)) {
@@ -255,8 +259,13 @@ impl Voter {
         }
         if let Some(epoch_index) = universe.blocks[block_index].next_epoch_index {
             let (epoch, keys) = (&universe.epochs[epoch_index], get_keys(universe, self.bank_index));
-            let signer =
-                self.signer.enter_next_epoch(certificate, Arc::clone(&epoch.membership), epoch.genesis, keys);
+            let signer = self.signer.enter_next_epoch(
+                certificate,
+                Arc::clone(&epoch.membership),
+                RULES,
+                epoch.genesis,
+                keys,
+            );
             let next = signer.map(|signer| Self { epoch_index, signer, answers: None, ..*self });
             steps.extend(next.map(|next| build_step(inputs, None, next)));
         }

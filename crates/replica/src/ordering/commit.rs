@@ -114,8 +114,13 @@ impl<S: Store> Replica<S> {
         let (ledger, delta) = self.chain.ledger.open_next_epoch().ok_or_else(build_error)?;
         let membership = Arc::clone(ledger.get_membership());
         let genesis = BlockRef::from_epoch_start(&membership, ledger.compute_commitment());
-        let signer =
-            self.epoch.signer.enter_next_epoch(certificate, membership, genesis, &self.config.voting_keys);
+        let signer = self.epoch.signer.enter_next_epoch(
+            certificate,
+            membership,
+            ledger.get_epoch_rule_set(),
+            genesis,
+            &self.config.voting_keys,
+        );
         self.recovery.closing_member_proof = Some(self.build_member_proof(certificate));
         self.store.append_epoch_link(&EpochLink { certificate: certificate.to_arc(), delta })?;
         self.drop_batches_of_replaced_keys(&ledger);

@@ -392,7 +392,12 @@ impl<S: Store> Replica<S> {
     fn restore_snapshot(&mut self, snapshot: Snapshot) -> Fallible {
         let ledger = Ledger::from_snapshot(Arc::clone(&self.config.genesis), snapshot.ledger)?;
         let genesis = BlockRef::from_epoch_start(ledger.get_membership(), snapshot.epoch_start);
-        let signer = Signer::new(Arc::clone(ledger.get_membership()), genesis, &self.config.voting_keys);
+        let signer = Signer::new(
+            Arc::clone(ledger.get_membership()),
+            ledger.get_epoch_rule_set(),
+            genesis,
+            &self.config.voting_keys,
+        );
         self.epoch = EpochState::new(&ledger, signer, self.config.bank);
         self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
         self.chain = Chain::new(ledger, genesis);

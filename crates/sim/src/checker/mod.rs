@@ -10,6 +10,7 @@ mod tests;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use meridel_consensus::LeaderSchedule;
 use meridel_types::{
     Certificate, Entry, EpochLink, ExecutedEntry, Genesis, Hash, Header, LedgerCommitment, Membership,
     SignerSet, StatementKind,
@@ -36,6 +37,8 @@ pub struct Checker {
     /// The voters of each epoch, and the certified header that closed each earlier one.
     memberships: Vec<Arc<Membership>>,
     closing_headers: Vec<Header>,
+    /// By epoch.
+    leader_schedules: Vec<LeaderSchedule>,
     /// Certified states that no node has appended yet.
     pending_commitments: Vec<LedgerCommitment>,
     verified_certificates: HashMap<(Hash, StatementKind), Vec<SignerSet>>,
@@ -59,6 +62,7 @@ impl Checker {
             chain_id: membership.get_chain_id(),
             fault_bound: genesis.fault_bound,
             states: vec![model.state.clone()],
+            leader_schedules: vec![LeaderSchedule::from_membership(&membership, model.get_rule_set())],
             model,
             coverage: Coverage::default(),
             entries: Vec::new(),
@@ -83,6 +87,11 @@ impl Checker {
     /// Returns the voters in force.
     pub fn get_membership(&self) -> &Arc<Membership> {
         &self.memberships[self.closing_headers.len()]
+    }
+
+    /// Returns the order of leaders in force.
+    pub fn get_leader_schedule(&self) -> &LeaderSchedule {
+        &self.leader_schedules[self.closing_headers.len()]
     }
 
     pub(crate) fn find_bank_index(&self, bank: meridel_types::BankId) -> Option<usize> {
@@ -146,6 +155,7 @@ impl Checker {
         let next =
             self.get_membership().verify_link(link).map_err(|error| Check::Boundary.with(error.message))?;
         self.model.close_epoch(&next, &mut self.coverage)?;
+        self.leader_schedules.push(LeaderSchedule::from_membership(&next, self.model.get_rule_set()));
         self.memberships.push(Arc::new(next));
         self.closing_headers.push(*header);
         Ok(())

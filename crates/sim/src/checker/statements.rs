@@ -4,7 +4,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
-use meridel_consensus::LeaderSchedule;
 use meridel_replica::{Message, Progress, Proposal, Timeout};
 use meridel_types::{Hash, Header, Rank, Statement, StatementKind, TimeoutCertificate, TimeoutStatement};
 
@@ -272,7 +271,7 @@ impl Checker {
         let (header, hash) = (&proposal.header, self.record_proposal(proposal));
         let membership = self.find_membership(header.epoch)?;
         if membership.find_index(crate::get_bank(bank_index))
-            != Some(LeaderSchedule::from_membership(membership).find_leader(header.view))
+            != Some(self.leader_schedules[header.epoch as usize].find_leader(header.view))
         {
             // A relay passes on the leader's statement.
             return Ok(Trigger::Proposal);

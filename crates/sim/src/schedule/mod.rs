@@ -38,6 +38,8 @@ pub struct ScheduleOptions {
     /// Replaces the drawn voter count.
     pub voter_count: Option<usize>,
     pub max_voter_count: usize,
+    /// Draws the cluster, its faulty voters and the mix of actions, so that the seed varies only the run.
+    pub plan_seed: Option<u64>,
     /// Real BLS signatures are too slow for more than a few schedules.
     pub allows_bls: bool,
     pub is_traced: bool,
@@ -45,7 +47,7 @@ pub struct ScheduleOptions {
 
 impl Default for ScheduleOptions {
     fn default() -> Self {
-        Self { voter_count: None, max_voter_count: 151, allows_bls: true, is_traced: false }
+        Self { voter_count: None, max_voter_count: 151, plan_seed: None, allows_bls: true, is_traced: false }
     }
 }
 
@@ -69,6 +71,8 @@ type WeightedAction = (Action, u32);
 struct Schedule {
     cluster: Cluster,
     plan: Plan,
+    /// Replaces the generator once the mix of actions is drawn.
+    run_seed: Option<u64>,
     control_requests: &'static [WeightedAction],
     /// The ends of the faults in effect, each with its time.
     repairs: Vec<(u64, Repair)>,
@@ -98,6 +102,8 @@ fn draw_mix(random: &mut Random, actions: &[WeightedAction]) -> Vec<Action> {
 
 impl Schedule {
     fn new(seed: u64, options: &ScheduleOptions) -> Self {
+        let run_seed = options.plan_seed.map(|_| seed);
+        let seed = options.plan_seed.unwrap_or(seed);
         let mut random = Random::seed_from_u64(seed);
         let mut cluster = Cluster::new(plan::draw_config(&mut random, options), random.random());
         trace!(cluster, "{:?}", cluster.config);
@@ -110,6 +116,7 @@ impl Schedule {
             cluster,
             control_requests: controls::list_control_requests(seed),
             plan,
+            run_seed,
             repairs: Vec::new(),
             backups: Vec::new(),
             known_losses: Vec::new(),
@@ -123,6 +130,9 @@ impl Schedule {
         let requests = draw_mix(&mut self.cluster.random, &[REQUESTS, self.control_requests].concat());
         let faults = draw_mix(&mut self.cluster.random, FAULTS);
         let fault_probability = self.choose(&[0.1, 0.3, 0.6]);
+        if let Some(seed) = self.run_seed {
+            self.cluster.random = Random::seed_from_u64(seed);
+        }
         self.cluster.start()?;
         self.register_hostile_members()?;
         if self.draw_bool(0.8) {

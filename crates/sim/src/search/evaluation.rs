@@ -3,7 +3,7 @@
 use std::fmt;
 
 use meridel_adversary::strategy::{MAX_P99_RATIO, MIN_COMMITTED_SHARE, Strategy, build_strategy_interceptor};
-use meridel_types::{BankId, Item, MotionAction};
+use meridel_types::{BankId, Item, MotionAction, api::NodeStatus};
 
 use crate::{Cluster, LoadOptions, LoadReport, NodeIndex, SECOND_US, Violation, violation::catch_panic};
 
@@ -113,8 +113,8 @@ impl Cluster {
             self.wait_for_responses()?;
             self.run_for(SECOND_US)?;
         }
-        let leader = self.find_status(0).expect("node 0 is running").leader;
-        let coalition = strategy.placement.select_coalition(&self.genesis, leader);
+        let NodeStatus { epoch, view, leader, .. } = self.find_status(0).expect("node 0 is running");
+        let coalition = strategy.placement.select_coalition(&self.genesis, epoch, view, leader);
         let find_node = |bank: BankId| self.checker.find_bank_index(bank);
         let nodes = Vec::from_iter(coalition.list_members().into_iter().filter_map(find_node));
         for &node in &nodes {

@@ -58,7 +58,7 @@ fn check_progress(
         for fence in (view..=view + 2).filter(|_| is_requesting) {
             let (sender, recipient) = (
                 faulty_nodes[fence as usize / voter_count % faulty_count],
-                find_view_leader(cluster.config.voter_count, fence),
+                find_view_leader(cluster.config.voter_count, cluster.config.fault_bound, fence),
             );
             if !faulty_nodes.contains(&recipient) {
                 let message = Message::HandoverRequest { epoch: 0, fence };
@@ -136,7 +136,8 @@ fn run_with_liars(
 /// Restarts a correct voter at the worst time: when a view has just begun.
 fn check_quick_restart(cluster: &mut Cluster) -> TestResult {
     let view = cluster.get_status(1).view;
-    cluster.wait_until_clear(7 * TERM_US, |cluster| {
+    // Each of the 7 voters leads within two rotations.
+    cluster.wait_until_clear(2 * 7 * TERM_US, |cluster| {
         let status = cluster.get_status(1);
         (status.view == view || status.leader != get_bank(4)).then(|| "node 4 has no new view".into())
     })?;
@@ -173,7 +174,7 @@ fn f_voters_that_ask_every_voter_cannot_keep_terms_short() -> TestResult {
 #[test]
 fn f_voters_that_ask_only_the_leaders_cannot_keep_terms_short() -> TestResult {
     check_term_length(|recipient, view| {
-        [view, view + 1].map(|view| find_view_leader(7, view)).contains(&recipient)
+        [view, view + 1].map(|view| find_view_leader(7, 2, view)).contains(&recipient)
     })
 }
 
@@ -184,7 +185,7 @@ fn false_grants_do_not_use_up_the_budget_of_a_correct_voter() -> TestResult {
     run_with_liars(&mut cluster, 12 * TERM_US, |liar, _, view| {
         let grant =
             Message::HandoverGrant { epoch: 0, through_view: view, requester: get_bank(RESTARTED_NODE) };
-        let complaint = (find_view_leader(7, view) == liar)
+        let complaint = (find_view_leader(7, 2, view) == liar)
             .then_some(Message::Complaint { epoch: 0, through_view: view });
         [grant].into_iter().chain(complaint).collect()
     })?;

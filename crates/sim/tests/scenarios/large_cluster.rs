@@ -215,7 +215,7 @@ fn a_failed_view_passes_on_its_block_budget_only_if_its_blocks_were_timely() -> 
         let mut cluster = crate::forgery::start_default_cluster(config, &[])?;
         let (leader, view) = (cluster.get_leader(), cluster.get_status(0).view);
         // The view fails for the next leader, whose own batch is left out.
-        let (next_leader, busy_node) = ((leader + 1) % 7, (leader + 2) % 7);
+        let (next_leader, busy_node) = (cluster.list_next_leaders()[1], cluster.list_next_leaders()[2]);
         let first_block_bytes = Rc::new(Cell::new(0));
         let shared_bytes = Rc::clone(&first_block_bytes);
         cluster.sum_messages(move |envelope| {

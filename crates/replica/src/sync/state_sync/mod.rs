@@ -295,7 +295,12 @@ impl<S: Store> Replica<S> {
             membership,
             LedgerCommitment { next_membership: None, ..closing_state },
         );
-        let mut signer = Signer::new(Arc::clone(membership), genesis, &self.config.voting_keys);
+        let mut signer = Signer::new(
+            Arc::clone(membership),
+            ledger.get_epoch_rule_set(),
+            genesis,
+            &self.config.voting_keys,
+        );
         signer.set_data_loss(self.epoch.signer.has_lost_data());
         self.drop_batches_of_replaced_keys(ledger);
         self.epoch = EpochState::new(ledger, signer, self.config.bank);
