@@ -7,7 +7,8 @@ use meridel_types::{Genesis, Hash, RULES_VERSION, SignatureScheme, api::NodeStat
 use rand::{RngExt, SeedableRng};
 
 use crate::{
-    Capacity, Checker, MILLISECOND_US, NodeIndex, OperationId, Random, SECOND_US, Trigger, Violation,
+    Capacity, Checker, MILLISECOND_US, NodeIndex, OperationId, PacketCost, Random, SECOND_US, Trigger,
+    Violation,
     client::Clients,
     keys::get_genesis,
     network::Network,
@@ -34,6 +35,8 @@ pub struct ClusterConfig {
     pub settings: Settings,
     /// The limits of every node, until [`Cluster::set_capacity`] changes them.
     pub capacity: Capacity,
+    /// Without it, a packet costs only its system calls.
+    pub packet_cost: Option<PacketCost>,
     /// Bank `i` is at site `i % site_count`.
     pub site_count: Option<usize>,
     /// The one-way delay between sites. Without sites, each link has between half of this and all of it.
@@ -62,6 +65,7 @@ impl ClusterConfig {
             rules_version: RULES_VERSION,
             settings: Settings::default(),
             capacity: Capacity::default(),
+            packet_cost: None,
             site_count: None,
             max_latency_us: MILLISECOND_US,
             max_sync_latency_us: MILLISECOND_US,

@@ -26,6 +26,7 @@ mod tail;
 mod trace;
 mod traffic;
 mod transport;
+mod tunnel;
 mod violation;
 
 pub use campaign::{CampaignOptions, CampaignReport, run_campaign};
@@ -45,6 +46,7 @@ pub use search::{Evaluator, Finding, Impact, Search};
 pub use store::{Disk, MemoryStore};
 pub use tail::{NoiseOptions, TailFault, TailOptions, TailReport, run_tail};
 pub use transport::{Capacity, Usage};
+pub use tunnel::PacketCost;
 pub use violation::{Check, Violation};
 
 type Random = rand::rngs::Xoshiro256PlusPlus;

@@ -10,8 +10,8 @@ use meridel_types::{
 use rand::{RngExt, distr::weighted::WeightedIndex};
 
 use crate::{
-    Capacity, Cluster, ClusterConfig, MILLISECOND_US, NodeIndex, OperationId, Retry, SECOND_US, Violation,
-    get_bank,
+    Capacity, Cluster, ClusterConfig, MILLISECOND_US, NodeIndex, OperationId, PacketCost, Retry, SECOND_US,
+    Violation, get_bank,
 };
 pub use report::{BankReport, Latencies, LoadReport, NodeReport, SecondReport};
 
@@ -31,6 +31,7 @@ pub struct LoadOptions {
     pub slow_link_mbit_s: u64,
     /// See [`Capacity::processor_cost_percent`].
     pub processor_cost_percent: u64,
+    pub packet_cost: Option<PacketCost>,
     /// They crash when the load starts.
     pub dead_nodes: Vec<NodeIndex>,
     /// The mean of Poisson arrivals, over all banks whose node is correct and running.
@@ -56,6 +57,7 @@ impl Default for LoadOptions {
             slow_nodes: Vec::new(),
             slow_link_mbit_s: 20,
             processor_cost_percent: 100,
+            packet_cost: None,
             dead_nodes: Vec::new(),
             batches_per_s: 2_000,
             transfer_count: 10,
@@ -74,6 +76,7 @@ impl LoadOptions {
             settings: Settings { vote_routing: self.vote_routing, ..Settings::default() },
             spare_count: 0,
             initial_balance: INITIAL_BALANCE,
+            packet_cost: self.packet_cost,
             site_count: Some(self.site_count),
             max_latency_us: 15 * MILLISECOND_US,
             max_sync_latency_us: 5 * MILLISECOND_US,

@@ -7,8 +7,8 @@ use std::{num::NonZero, process::ExitCode, time::Instant};
 
 use clap::{Args, Parser, builder::RangedU64ValueParser};
 use meridel_sim::{
-    CampaignOptions, CampaignReport, LoadOptions, MILLISECOND_US, SECOND_US, ScheduleOptions, run_campaign,
-    run_load, run_schedule,
+    CampaignOptions, CampaignReport, LoadOptions, MILLISECOND_US, PacketCost, SECOND_US, ScheduleOptions,
+    run_campaign, run_load, run_schedule,
 };
 use meridel_types::HAS_SIMULATED_SIGNATURES;
 
@@ -86,6 +86,12 @@ struct LoadArguments {
     /// Processor time in percent of the reference machine's: 200 is half as fast.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(..=100_000))]
     processor_cost: u64,
+    /// The microseconds that a packet takes of one further core at each end, or 0 for no such core.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=100_000))]
+    packet_us: u64,
+    /// The nanoseconds that each byte adds to --packet-us.
+    #[arg(long, default_value_t = 8, requires = "packet_us", value_parser = clap::value_parser!(u64).range(..=100_000))]
+    packet_byte_ns: u64,
     /// The indexes of the nodes that crash when the load starts.
     #[arg(long, value_delimiter = ',')]
     dead_nodes: Vec<usize>,
@@ -130,6 +136,8 @@ impl LoadArguments {
             slow_nodes: self.slow_nodes,
             slow_link_mbit_s: self.slow_mbit.get(),
             processor_cost_percent: self.processor_cost,
+            packet_cost: (self.packet_us > 0)
+                .then_some(PacketCost { packet_ns: 1_000 * self.packet_us, byte_ns: self.packet_byte_ns }),
             dead_nodes: self.dead_nodes,
             batches_per_s: self.rate,
             transfer_count: self.transfers.get(),

@@ -18,6 +18,7 @@ use crate::{
     node::Input,
     processor::{RECEIVED_BYTE_NS, SENT_BYTE_NS, SYSTEM_CALL_NS},
     trace::{describe_message, trace},
+    tunnel::{MAX_TUNNEL_PACKET_BYTES, Tunnel},
 };
 
 const LENGTH_PREFIX_BYTES: u64 = 4;
@@ -61,6 +62,9 @@ pub struct Usage {
     /// Messages that found their send queue full.
     pub dropped_count: u64,
     pub processor_ns: u64,
+    /// Sent and received. Both are counted only with a [`crate::PacketCost`].
+    pub packet_count: u64,
+    pub tunnel_ns: u64,
 }
 
 /// The channel and the size of a message, computed once for all its recipients.
@@ -109,6 +113,8 @@ struct Stream {
     scheduled_offset: u64,
     received_offset: u64,
     read_offset: u64,
+    /// The end of the newest packet that has entered the sender's tunnel.
+    packet_end_offset: u64,
     /// When the newest packet arrives.
     arrival_us: u64,
     throttled_until_us: u64,
@@ -119,6 +125,17 @@ struct Stream {
 impl Stream {
     fn count_sendable_bytes(&self) -> u64 {
         self.flushed_offset.min(self.read_offset + SOCKET_BUFFER_BYTES) - self.sent_offset
+    }
+
+    /// Advances `sent_offset` by `byte_count`, and returns the number of the tunnel's packets that start in those bytes.
+    fn send_bytes(&mut self, byte_count: u64) -> u64 {
+        let (sendable_end, mut packet_count) = (self.sent_offset + self.count_sendable_bytes(), 0);
+        self.sent_offset += byte_count;
+        while self.packet_end_offset < self.sent_offset {
+            self.packet_end_offset = sendable_end.min(self.packet_end_offset + MAX_TUNNEL_PACKET_BYTES);
+            packet_count += 1;
+        }
+        packet_count
     }
 
     fn join_uplink(&mut self, id: StreamId, uplink: &mut Port) {
@@ -144,6 +161,7 @@ pub(crate) struct Interface {
     unflushed_streams: Vec<StreamId>,
     uplink: Port,
     downlink: Port,
+    tunnel: Tunnel,
     /// By channel, the incoming streams with unread bytes.
     readable_streams: [VecDeque<StreamId>; 2],
 }
@@ -165,6 +183,8 @@ impl Interface {
 pub(crate) enum TransportEvent {
     UplinkTimer(NodeIndex),
     DownlinkTimer(NodeIndex),
+    /// Bytes have reached the recipient's tunnel. The first number counts the packets that start in them.
+    TunnelArrival(StreamId, u64, u64),
     /// Bytes have reached the recipient's downlink.
     Arrival(StreamId, u64),
     /// Bytes have passed the recipient's downlink.
@@ -253,7 +273,7 @@ impl Cluster {
         for stream in &mut streams[recipient] {
             while stream.frames.pop_back_if(|frame| frame.end_offset > stream.sent_offset).is_some() {}
             (stream.queued_offset, stream.flushed_offset) = (stream.sent_offset, stream.sent_offset);
-            stream.is_waiting_for_uplink = false;
+            (stream.packet_end_offset, stream.is_waiting_for_uplink) = (stream.sent_offset, false);
         }
         unflushed_streams.retain(|id| usize::from(id.recipient) != recipient);
         uplink.streams.retain(|id| usize::from(id.recipient) != recipient);
@@ -278,19 +298,33 @@ impl Cluster {
             let Some(id) = uplink.streams.pop_front() else { return };
             let stream = &mut streams[usize::from(id.recipient)][id.channel as usize];
             let segment = Segment::new(stream.count_sendable_bytes(), rate_mbit_s);
-            stream.sent_offset += segment.byte_count;
+            let packet_count = stream.send_bytes(segment.byte_count);
             stream.is_waiting_for_uplink = false;
             stream.join_uplink(id, uplink);
             uplink.free_ns = uplink.free_ns.max(now_ns) + segment.duration_ns;
-            let departure_us = uplink.free_ns / 1_000;
+            let departure_us =
+                (uplink.free_ns / 1_000).max(self.pass_tunnel(node, packet_count, segment.byte_count));
             self.nodes[node].usage.uplink_bytes += segment.wire_bytes;
             let latency_us = self.network.get_latency_us(node, id.recipient.into());
             let jitter_us = self.random.random_range(0..=(latency_us / 4).min(MILLISECOND_US));
             let stream = self.get_stream(id);
             stream.arrival_us = stream.arrival_us.max(departure_us + latency_us + jitter_us);
             let arrival_us = stream.arrival_us;
-            self.schedule_transport_event(arrival_us, TransportEvent::Arrival(id, segment.byte_count));
+            let event = match self.config.packet_cost {
+                Some(_) => TransportEvent::TunnelArrival(id, packet_count, segment.byte_count),
+                None => TransportEvent::Arrival(id, segment.byte_count),
+            };
+            self.schedule_transport_event(arrival_us, event);
         }
+    }
+
+    /// Returns when the tunnel of `node` has processed bytes that reach it now.
+    fn pass_tunnel(&mut self, node: NodeIndex, packet_count: u64, byte_count: u64) -> u64 {
+        let Some(cost) = self.config.packet_cost else { return self.now_us };
+        let (cost_ns, node) = (cost.compute_cost_ns(packet_count, byte_count), &mut self.nodes[node]);
+        node.usage.packet_count += packet_count;
+        node.usage.tunnel_ns += cost_ns;
+        node.interface.tunnel.reserve_time(self.now_us, cost_ns)
     }
 
     /// An idle downlink has received a segment by the time that it arrives, as the links overlap.
@@ -367,6 +401,11 @@ impl Cluster {
             TransportEvent::DownlinkTimer(node) => {
                 self.nodes[node].interface.downlink.is_timer_armed = false;
                 node
+            }
+            TransportEvent::TunnelArrival(id, packet_count, byte_count) => {
+                let end_us = self.pass_tunnel(id.recipient.into(), packet_count, byte_count);
+                self.schedule_transport_event(end_us, TransportEvent::Arrival(id, byte_count));
+                return Ok(());
             }
             TransportEvent::Arrival(id, byte_count) => {
                 let stream = self.get_stream(id);

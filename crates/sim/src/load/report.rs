@@ -227,6 +227,18 @@ impl LoadReport {
                 (core_count(node.usage.processor_ns), core_count(total_ns / self.nodes.len() as u64));
             writeln!(formatter, "processors: mean {mean:.2} cores; node {index} used {busiest:.2}")?;
         }
+        if let Some((index, node)) =
+            find_busiest(|usage| usage.tunnel_ns).filter(|(_, node)| node.usage.tunnel_ns > 0)
+        {
+            let total_count: u64 = self.nodes.iter().map(|node| node.usage.packet_count).sum();
+            let [mean, busiest] = [total_count / self.nodes.len() as u64, node.usage.packet_count]
+                .map(|count| count / self.duration_s);
+            let core_count = node.usage.tunnel_ns as f64 / (self.duration_s * SECOND_US * 1_000) as f64;
+            writeln!(
+                formatter,
+                "packets: mean {mean}/s; node {index} had {busiest}/s, in {core_count:.2} cores"
+            )?;
+        }
         let dropped_count: u64 = self.nodes.iter().map(|node| node.usage.dropped_count).sum();
         writeln!(formatter, "messages dropped by full send queues: {dropped_count}")
     }

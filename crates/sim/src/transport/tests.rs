@@ -1,7 +1,7 @@
 use meridel_replica::Progress;
 
 use super::*;
-use crate::{ClusterConfig, RuleAction, SECOND_US, get_bank};
+use crate::{ClusterConfig, PacketCost, RuleAction, SECOND_US, get_bank};
 
 const LATENCY_US: u64 = 400;
 const BULK_BYTES: u64 = 300 * PACKET_BYTES;
@@ -114,4 +114,20 @@ fn a_closed_connection_delivers_only_messages_that_have_left() {
     cluster.read_streams(1, &mut inputs);
     assert_eq!((inputs.len(), cluster.get_stream(id).frames.len()), (1, 0));
     assert!(cluster.get_usage(0).uplink_bytes < 2 * PACKET_BYTES);
+}
+
+#[test]
+fn packets_of_both_directions_queue_for_one_core() {
+    // The size of each message, whether node 0 sends or receives the last one, and its expected packets and arrival.
+    for (byte_count, is_sent, expected_count, expected_ms) in
+        [(100, true, 3, 41), (100, false, 3, 31), (60_001, false, 6, 63)]
+    {
+        let mut cluster = build_cluster([(10_000, 10_000); 4]);
+        cluster.config.packet_cost = Some(PacketCost { packet_ns: 10_000_000, byte_ns: 10 });
+        (1..3).for_each(|peer| _ = send_bytes(&mut cluster, 0, peer, Channel::Control, byte_count));
+        let (sender, recipient) = if is_sent { (0, 3) } else { (3, 0) };
+        let id = send_bytes(&mut cluster, sender, recipient, Channel::Control, byte_count);
+        assert_reception_time(&mut cluster, id, expected_ms * MILLISECOND_US);
+        assert_eq!(cluster.get_usage(0).packet_count, expected_count);
+    }
 }
