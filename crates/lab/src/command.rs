@@ -49,6 +49,9 @@ pub struct TargetOptions {
     /// The memory for batches that are signed ahead of their time.
     #[arg(long, default_value_t = 1024)]
     lookahead_mib: u32,
+    /// Each client has its own connections, and runs on one thread.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
+    clients_per_bank: u8,
 }
 
 fn parse_banks(text: &str) -> Result<BTreeSet<usize>> {
@@ -132,6 +135,7 @@ impl Run<'_> {
             Duration::from_millis(time_ms / 2).max(Duration::from_secs(1))
         }))?;
         let options = SessionOptions {
+            clients_per_bank: target.clients_per_bank.into(),
             duration_us,
             halt_policy: HaltPolicy::Report,
             drops_refused,

@@ -29,7 +29,7 @@ use tokio::runtime::Runtime;
 pub use self::{faults::*, governance::*, options::*, resources::*, strategy::read_strategy};
 use crate::{
     link::{LINK_FAULTS_FILE_NAME, LinkFaults, ShapedNetwork},
-    load::BatchSigner,
+    load::{BatchSigner, LoadClient},
     timeline::{lock, wait_until},
 };
 
@@ -40,7 +40,8 @@ const MAX_LOAD_THREADS: usize = 8;
 pub struct Cluster {
     runtime: Runtime,
     /// Separate, so that a backlog of load does not delay faults and status calls.
-    load_runtime: Runtime,
+    /// Each has one thread, so that a call and its connection never wake another core.
+    load_runtimes: Vec<Runtime>,
     devnet: Devnet,
     limited_links: Option<ShapedNetwork>,
     /// True if this process starts and ends the nodes.
@@ -93,8 +94,8 @@ impl Cluster {
         options.nodes.rotate_left(banks[0]);
         let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_LOAD_THREADS);
         let cluster = Arc::new(Self {
-            runtime: build_runtime(1)?,
-            load_runtime: build_runtime(thread_count)?,
+            runtime: build_runtime()?,
+            load_runtimes: (0..thread_count).map(|_| build_runtime()).collect::<Result<_, _>>()?,
             operator: Client::new(options)?,
             secrets: devnet.get_nodes().iter().map(|_| OnceLock::new()).collect(),
             liars: Mutex::default(),
@@ -128,10 +129,6 @@ impl Cluster {
 
     pub fn get_runtime(&self) -> &Runtime {
         &self.runtime
-    }
-
-    pub fn get_load_runtime(&self) -> &Runtime {
-        &self.load_runtime
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {
@@ -179,18 +176,23 @@ impl Cluster {
         Ok(BatchSigner::new(self.get_genesis(), keys.collect::<Result<_>>()?, duration_us))
     }
 
-    /// Builds each driven bank's client, and connects it to the bank's node. The clients share one
-    /// verifier, so this process checks the signatures of each certificate once.
-    pub fn connect_clients(&self) -> Result<BTreeMap<usize, Client>> {
-        let build_client = |&bank: &usize| {
+    /// Builds `client_count` clients for each driven bank, and connects them to the bank's node. The clients
+    /// share one verifier, so this process checks the signatures of each certificate once.
+    pub fn connect_clients(&self, client_count: usize) -> Result<BTreeMap<usize, Vec<LoadClient>>> {
+        let mut clients = BTreeMap::<_, Vec<_>>::new();
+        let banks = self.banks.iter().flat_map(|&bank| std::iter::repeat_n(bank, client_count));
+        for (bank, runtime) in banks.zip(self.load_runtimes.iter().cycle()) {
             let mut options =
                 ClientOptions::new(Arc::clone(self.operator.get_verifier()), self.get_bank_id(bank));
             options.access_key = Some(self.get_secrets(bank)?.access_key.clone());
-            Ok((bank, Client::new(options)?))
+            let client = LoadClient { client: Client::new(options)?, runtime: runtime.handle().clone() };
+            clients.entry(bank).or_default().push(client);
+        }
+        let connect = |LoadClient { client, runtime }: &LoadClient| {
+            let client = client.with_timeout(STATUS_TIMEOUT);
+            runtime.spawn(async move { client.get_node_status().await })
         };
-        let clients: BTreeMap<_, _> = self.banks.iter().map(build_client).collect::<Result<_>>()?;
-        let connect = async |client: &Client| client.with_timeout(STATUS_TIMEOUT).get_node_status().await;
-        self.load_runtime.block_on(join_all(clients.values().map(connect)));
+        self.runtime.block_on(join_all(clients.values().flatten().map(connect)));
         Ok(clients)
     }
 
@@ -338,8 +340,8 @@ impl Cluster {
     }
 }
 
-fn build_runtime(thread_count: usize) -> std::io::Result<Runtime> {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
+fn build_runtime() -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()
 }
 
 pub fn is_ready(status: &NodeStatus) -> bool {

@@ -111,6 +111,7 @@ fn start_session(name: DrillName, options: &DrillOptions) -> Result<(Session, Co
     let schedule =
         Workload::new(workload, cluster.get_genesis(), signer)?.into_schedule(duration_us, LOOKAHEAD_BYTES);
     let options = SessionOptions {
+        clients_per_bank: 1,
         duration_us,
         halt_policy: HaltPolicy::Wait,
         drops_refused,

@@ -8,6 +8,7 @@ use std::{
 
 use meridel_client::{Client, ClientError, VerifiedRead};
 use meridel_types::{BankId, BatchKey, Certificate, Currency, EntryBody, ErrorCode, SignedBatch};
+use tokio::runtime::Handle;
 
 use super::{Answer, Call, Class, Completion, HaltFinding, HaltWatch, Operation};
 use crate::{
@@ -22,10 +23,16 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The delay after a refusal doubles up to this, so that repetitions add little to an overload.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 
+/// A client, and the runtime of its connections and calls.
+pub struct LoadClient {
+    pub client: Client,
+    pub runtime: Handle,
+}
+
 pub struct Caller {
     pub clock: Clock,
-    /// One client, with its own connections, for each bank that this process drives.
-    pub clients: BTreeMap<usize, Client>,
+    /// The clients, each with its own connections, of each bank that this process drives.
+    pub clients: BTreeMap<usize, Vec<LoadClient>>,
     pub bank_ids: Vec<BankId>,
     pub halt_watch: HaltWatch,
     /// Whether a refusal as overloaded ends a batch. It always ends one of `Class::Overload`.
@@ -56,6 +63,12 @@ pub fn observe_balance(
 }
 
 impl Caller {
+    /// A bank's clients take turns of a millisecond, so that each wake-up of one starts many calls.
+    pub fn select_client(&self, operation: &Operation) -> &LoadClient {
+        let clients = &self.clients[&operation.bank];
+        &clients[(operation.scheduled_us / 1000) as usize % clients.len()]
+    }
+
     fn get_timeout(&self) -> Duration {
         let remaining_us = self.deadline_us.load(Ordering::Relaxed).saturating_sub(self.clock.get_us());
         Duration::from_micros(remaining_us.min(GRACE_US))
@@ -64,7 +77,7 @@ impl Caller {
     /// Repeats the call until it has a final answer or the deadline has passed.
     pub async fn run_operation(&self, operation: Operation) -> Completion {
         let start_us = self.clock.get_us();
-        let client = self.clients[&operation.bank].with_entry_node(self.bank_ids[operation.node]);
+        let client = self.select_client(&operation).client.with_entry_node(self.bank_ids[operation.node]);
         let mut is_refusal_final =
             operation.class == Class::Overload || (self.drops_refused && operation.class != Class::Read);
         let (mut refusal_us, mut retry_delay) = (None, RETRY_DELAY);

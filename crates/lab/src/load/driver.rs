@@ -11,13 +11,16 @@ use std::{
 };
 
 use anyhow::Result;
-use tokio::runtime::Handle;
 
 use super::{Answer, Caller, Completion, GRACE_US, Operation, Recorder, Schedule};
 use crate::{check::Interval, timeline::lock};
 
 /// The pacer wakes at most this often, which bounds both its CPU use and its error.
 const MIN_WAKE_INTERVAL_US: u64 = 200;
+/// At high rates the interval grows to this, because a wake-up of each client costs more than its calls.
+const MAX_WAKE_INTERVAL_US: u64 = 1000;
+/// What each operation of one wake-up adds to the next interval. It lets the interval grow from 10,000 operations/s on.
+const WAKE_INTERVAL_US_PER_OPERATION: u64 = 100;
 const RECORD_INTERVAL: Duration = Duration::from_millis(10);
 /// Bounds the memory of an outage. An operation beyond it counts as unanswered.
 const MAX_PENDING_COUNT: u64 = 1_000_000;
@@ -47,7 +50,7 @@ pub struct Load {
 }
 
 impl Load {
-    pub fn start(runtime: Handle, caller: Caller, schedule: Schedule, recorder: Recorder) -> Self {
+    pub fn start(caller: Caller, schedule: Schedule, recorder: Recorder) -> Self {
         let shared = Arc::new(Shared {
             caller,
             completions: Mutex::default(),
@@ -57,7 +60,7 @@ impl Load {
             is_scheduling: AtomicBool::new(true),
         });
         let (for_pacer, for_recorder) = (Arc::clone(&shared), Arc::clone(&shared));
-        thread::spawn(move || for_pacer.pace_operations(&runtime, schedule));
+        thread::spawn(move || for_pacer.pace_operations(schedule));
         Self { shared, recorder: thread::spawn(move || for_recorder.record_completions(recorder)) }
     }
 
@@ -81,33 +84,36 @@ impl Load {
 }
 
 impl Shared {
-    fn pace_operations(self: Arc<Self>, runtime: &Handle, schedule: Schedule) {
+    fn pace_operations(self: Arc<Self>, schedule: Schedule) {
         // Linux would otherwise add up to 50 us to each sleep. The report shows the remaining lag.
         _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
-        let (clock, mut wake_us) = (self.caller.clock, 0);
+        let (clock, mut wake_us, mut interval_us) = (self.caller.clock, 0, 0);
         let is_stopping = || self.is_stopping.load(SeqCst);
         clock.sleep_until(0, is_stopping);
         for operation in schedule {
-            if operation.scheduled_us > clock.get_us() {
-                wake_us = operation.scheduled_us.max(wake_us + MIN_WAKE_INTERVAL_US);
+            if operation.scheduled_us > wake_us {
+                let interval_us =
+                    std::mem::take(&mut interval_us).clamp(MIN_WAKE_INTERVAL_US, MAX_WAKE_INTERVAL_US);
+                wake_us = operation.scheduled_us.max(wake_us + interval_us);
+                if !clock.sleep_until(wake_us, is_stopping) {
+                    break;
+                }
             }
-            if !clock.sleep_until(wake_us, is_stopping) {
-                break;
-            }
-            self.start_operation(runtime, operation);
+            interval_us += WAKE_INTERVAL_US_PER_OPERATION;
+            self.start_operation(operation);
         }
         self.caller.deadline_us.fetch_min(clock.get_us() + GRACE_US, SeqCst);
         self.is_scheduling.store(false, SeqCst);
     }
 
-    fn start_operation(self: &Arc<Self>, runtime: &Handle, operation: Operation) {
+    fn start_operation(self: &Arc<Self>, operation: Operation) {
         if self.pending_count.fetch_add(1, SeqCst) >= MAX_PENDING_COUNT {
             let now_us = self.caller.clock.get_us();
             let answer = Answer::Unanswered(format!("{MAX_PENDING_COUNT} operations were already waiting"));
             let interval = Interval { start_us: now_us, end_us: now_us + GRACE_US };
             return self.add_completion(operation.complete(interval, answer, None));
         }
-        let shared = Arc::clone(self);
+        let (shared, runtime) = (Arc::clone(self), &self.caller.select_client(&operation).runtime);
         runtime.spawn(async move { shared.add_completion(shared.caller.run_operation(operation).await) });
     }
 

@@ -34,6 +34,7 @@ pub struct SessionOptions<'a> {
     pub halt_policy: HaltPolicy,
     /// See [`Caller::drops_refused`].
     pub drops_refused: bool,
+    pub clients_per_bank: usize,
     pub history_path: Option<&'a Path>,
     /// Time zero, if several processes share it.
     pub start_unix_ms: Option<u64>,
@@ -81,10 +82,16 @@ pub struct DrainedSession {
 impl Session {
     /// The cluster must be ready.
     pub fn start(cluster: Arc<Cluster>, schedule: Schedule, options: &SessionOptions<'_>) -> Result<Self> {
-        let SessionOptions { duration_us, halt_policy, drops_refused, history_path, start_unix_ms } =
-            *options;
+        let SessionOptions {
+            duration_us,
+            halt_policy,
+            drops_refused,
+            clients_per_bank,
+            history_path,
+            start_unix_ms,
+        } = *options;
         let recorder = Recorder::new(cluster.get_scratch_directory(), history_path)?;
-        let clients = cluster.connect_clients()?;
+        let clients = cluster.connect_clients(clients_per_bank)?;
         let baseline = Baseline {
             statuses: cluster.fetch_statuses(&cluster.banks, STATUS_TIMEOUT),
             disk_bytes: cluster
@@ -105,7 +112,7 @@ impl Session {
             drops_refused,
             deadline_us: AtomicU64::new(duration_us + GRACE_US),
         };
-        let load = Load::start(cluster.get_load_runtime().handle().clone(), caller, schedule, recorder);
+        let load = Load::start(caller, schedule, recorder);
         let sampler = Sampler::start(Arc::clone(&cluster), clock, duration_us);
         Ok(Self { cluster, events: Arc::new(EventLog::new(clock)), load, sampler, baseline, duration_us })
     }
