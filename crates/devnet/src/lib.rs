@@ -10,6 +10,7 @@
 
 mod clock;
 mod cluster;
+mod gateway;
 mod node;
 mod options;
 mod ports;
@@ -19,6 +20,7 @@ mod status;
 
 pub use clock::ShiftedClock;
 pub use cluster::*;
+pub use gateway::Gateway;
 pub use node::*;
 pub use options::*;
 pub use setup::initialize_bank_directory;

@@ -16,7 +16,7 @@ use meridel_types::MAX_MEMBER_COUNT;
 
 use crate::{
     cluster::{Cluster, ClusterOptions, ClusterPlan, read_strategy},
-    load::{GRACE_US, HaltPolicy, Schedule, Workload, WorkloadOptions},
+    load::{GRACE_US, HaltPolicy, MessageFormat, Schedule, Workload, WorkloadOptions},
     report::Record,
     scenario::{Fault, Scenario, parse_seconds, validate_faults},
     session::{Session, SessionOptions},
@@ -89,6 +89,13 @@ struct Run<'a> {
     faults: FaultOptions,
     history_path: Option<&'a Path>,
     drops_refused: bool,
+    gateways: Option<GatewayPlan>,
+}
+
+struct GatewayPlan {
+    program: PathBuf,
+    banks: Vec<usize>,
+    format: MessageFormat,
 }
 
 impl TargetOptions {
@@ -134,6 +141,9 @@ impl Run<'_> {
         cluster.start(time_left_ms.map_or(READY_TIMEOUT, |time_ms| {
             Duration::from_millis(time_ms / 2).max(Duration::from_secs(1))
         }))?;
+        if let Some(GatewayPlan { program, banks, format }) = &self.gateways {
+            cluster.start_gateways(program, banks, *format)?;
+        }
         let options = SessionOptions {
             clients_per_bank: target.clients_per_bank.into(),
             duration_us,
@@ -195,6 +205,15 @@ pub struct BenchArguments {
     /// Writes one JSON line for each operation, about 250 bytes each.
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// Only these bank indexes pay, such as 0-2, and they share the whole --rate.
+    #[arg(long, value_parser = parse_banks, conflicts_with = "banks")]
+    debtors: Option<BTreeSet<usize>>,
+    /// Starts a gateway for each paying bank, and sends it each batch as a message of this format.
+    #[arg(long, value_name = "FORMAT")]
+    gateway: Option<MessageFormat>,
+    /// The `meridel` program that runs the gateways [default: this program].
+    #[arg(long, value_name = "FILE", requires = "gateway")]
+    gateway_program: Option<PathBuf>,
     #[command(flatten)]
     workload: WorkloadOptions,
     #[command(flatten)]
@@ -206,15 +225,37 @@ pub struct BenchArguments {
 }
 
 pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
-    let BenchArguments { duration_s, history, workload, faults, new_cluster, target } = arguments;
+    let BenchArguments {
+        duration_s,
+        history,
+        debtors,
+        gateway,
+        gateway_program,
+        mut workload,
+        faults,
+        new_cluster,
+        target,
+    } = arguments;
     let duration_us = duration_s.as_micros() as u64;
     let cluster = target.open_cluster(&ClusterPlan::new(new_cluster))?;
-    let drops_refused = workload.drop_refused;
-    Run { target: &target, duration_us, faults, history_path: history.as_deref(), drops_refused }.execute(
+    let mut signer = cluster.build_signer(duration_us)?;
+    if let Some(debtors) = &debtors {
+        let bank_count = cluster.get_voter_count();
+        ensure!(debtors.last() < Some(&bank_count), "--debtors must be below {bank_count}");
+        signer.retain_banks(&Vec::from_iter(debtors.iter().copied()));
+    }
+    let program = gateway_program.map_or_else(std::env::current_exe, Ok)?;
+    let gateways = gateway.map(|format| GatewayPlan { program, banks: signer.list_banks(), format });
+    if gateways.is_some() {
+        // A gateway refuses a repeated UETR without an entry, which the history cannot confirm.
+        workload.repeated_uetr_share = 0.0;
+    }
+    let (history_path, drops_refused) = (history.as_deref(), workload.drop_refused);
+    Run { target: &target, duration_us, faults, history_path, drops_refused, gateways }.execute(
         cluster,
         |cluster| {
-            let workload =
-                Workload::new(workload, cluster.get_genesis(), cluster.build_signer(duration_us)?)?;
+            let workload = Workload::new(workload, cluster.get_genesis(), signer)?;
+            let workload = if debtors.is_some() { workload.with_whole_rate() } else { workload };
             Ok(workload.into_schedule(duration_us, target.get_lookahead_bytes()))
         },
     )
@@ -259,10 +300,17 @@ pub fn run_scenario(arguments: RunArguments) -> Result<Record> {
     faults.retain(|_| cluster.banks.contains(&0));
     let (duration_us, faults) =
         (trace.get_duration_us(), FaultOptions { faults, churn_interval_s: None, churn_group: 1 });
-    Run { target: &target, duration_us, faults, history_path: history.as_deref(), drops_refused: false }
-        .execute(cluster, |cluster| {
-            Ok(trace.into_schedule(cluster.build_signer(duration_us)?, target.get_lookahead_bytes()))
-        })
+    Run {
+        target: &target,
+        duration_us,
+        faults,
+        history_path: history.as_deref(),
+        drops_refused: false,
+        gateways: None,
+    }
+    .execute(cluster, |cluster| {
+        Ok(trace.into_schedule(cluster.build_signer(duration_us)?, target.get_lookahead_bytes()))
+    })
 }
 
 #[derive(Debug, clap::Args)]

@@ -33,6 +33,11 @@ enum Command {
     Strategy(command::StrategyArguments),
     /// Combines and cross-checks the records of several load processes.
     Merge(command::MergeArguments),
+    /// Runs one gateway.
+    Gateway {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Runs one node.
     Node {
         #[arg(long, value_name = "FILE")]
@@ -68,6 +73,7 @@ fn run_command(Arguments { json, command }: Arguments) -> Result<()> {
             ensure!(report.passed, "the drill failed: {}", report.list_failures().join("; "));
             Ok(())
         }
+        Command::Gateway { config } => meridel_gateway::run_gateway(&config),
         Command::Node { config, link_proxy } => {
             let proxy = link_proxy.then(|| build_link_proxy(&config)).transpose()?;
             meridel_node::run_node(&config, proxy.map(|proxy| Box::new(proxy) as Box<dyn Interceptor>))

@@ -46,6 +46,23 @@ fn bench_answers_every_class_and_removes_its_cluster() {
 }
 
 #[test]
+fn bench_pays_through_gateways_in_each_format() {
+    for format in ["pacs008", "csv"] {
+        let directory = tempfile::tempdir().unwrap();
+        let arguments = format!(
+            "bench --voters 4 --rate 100 --transfers-per-batch 2 --duration-s 1 --debtors 1-2 --clients-per-bank 2 --gateway {format}"
+        );
+        let report = parse_report(&run_lab(directory.path(), &arguments));
+        let answered_count = report["classes"]["batch"]["answered_count"].as_u64().unwrap();
+        assert!(answered_count > 70 && report["rejected_transfer_count"] == 0, "{report}");
+        assert!(report["check"]["observation_count"].as_u64().unwrap() > answered_count);
+        for field in ["gateways", "bank_p99_ms"] {
+            assert_eq!(Vec::from_iter(report[field].as_object().unwrap().keys()), ["1", "2"]);
+        }
+    }
+}
+
+#[test]
 fn run_replays_the_example_scenario() {
     let directory = tempfile::tempdir().unwrap();
     let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/exclusion");

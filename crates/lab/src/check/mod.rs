@@ -17,7 +17,7 @@ use std::{
 };
 
 use meridel_reference::{BatchSignature, Findings, Key, KeyState, KeyUse, Reference};
-use meridel_types::{BankId, BatchKey, Entry, EntryBody, Genesis, Hash};
+use meridel_types::{BankId, BatchKey, BatchResult, Entry, EntryBody, Genesis, Hash, Outcome};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
@@ -74,6 +74,15 @@ fn check_certificate(
     violations.require(is_quorum, ViolationKind::Quorum, || {
         format!("{certificate:?} at {key}: expected {quorum} commit votes of {expected_count} voters")
     });
+}
+
+fn is_true_report(claim: &Claim, entry: &Entry) -> bool {
+    let EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } = &entry.body else {
+        return false;
+    };
+    let expected =
+        compute_payment_fingerprint(batch, outcomes.iter().map(|outcome| *outcome == Outcome::Settled));
+    matches!(claim, Claim::Report { payment, .. } if *payment == expected)
 }
 
 impl Checker {
@@ -140,10 +149,14 @@ impl Checker {
     fn check_receipts(&mut self, entry: &Entry, entry_leaf: Fingerprint) -> io::Result<bool> {
         let key = OrderKey::from_position(self.tree.get_size());
         let (mut first_leaf, mut has_receipt) = (None, false);
-        while let Some(Claim::Receipt { certificate, leaf, submitted_content, .. }) =
-            self.take_observation(key)?
-        {
+        while let Some(claim) = self.take_observation(key)? {
             let violations = &mut self.result.violations;
+            let Claim::Receipt { certificate, leaf, submitted_content, .. } = claim else {
+                violations.require(is_true_report(&claim, entry), ViolationKind::WrongReport, || {
+                    format!("a gateway reported other transfers or outcomes than the entry at {key} has")
+                });
+                continue;
+            };
             check_certificate(&self.reference, certificate, key, violations);
             violations.require(*first_leaf.get_or_insert(leaf) == leaf, ViolationKind::Fork, || {
                 format!("two receipts hold different entries at {key}")
@@ -204,7 +217,9 @@ impl Checker {
                         format!("the node of {bank} has another history root at {key}")
                     });
                 }
-                Claim::Receipt { .. } => unreachable!("a receipt has the key of a position"),
+                Claim::Receipt { .. } | Claim::Report { .. } => {
+                    unreachable!("a receipt or a report has the key of a position")
+                }
             }
         }
         Ok(())

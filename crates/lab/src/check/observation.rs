@@ -1,13 +1,25 @@
 //! What clients saw, in the compact form that the checker compares with the final history.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{BankId, BatchKey, Certificate, Currency, Hash, Receipt, SignedBatch, StatementKind};
+use meridel_types::{
+    BankId, Batch, BatchKey, Certificate, Currency, Hash, Receipt, SignedBatch, StatementKind,
+};
 
 /// The first half of a hash, which is enough to tell apart the values of one run.
 pub type Fingerprint = [u8; 16];
 
 pub fn truncate_hash(hash: Hash) -> Fingerprint {
     std::array::from_fn(|index| hash.0[index])
+}
+
+/// Covers what a gateway must keep of a message, and whether each transfer has settled.
+pub fn compute_payment_fingerprint(batch: &Batch, settled_flags: impl Iterator<Item = bool>) -> Fingerprint {
+    let transfers = batch
+        .transfers
+        .iter()
+        .map(|transfer| (transfer.creditor, transfer.currency, transfer.amount, transfer.uetr));
+    let payment = (batch.debtor, Vec::from_iter(transfers), Vec::from_iter(settled_flags));
+    truncate_hash(Hash::digest_value("meridel-lab/payment", &payment))
 }
 
 /// The sort key of an operation in the ledger's order. A read of size `s` sorts between the entries
@@ -83,6 +95,8 @@ pub enum Claim {
         leaf: Fingerprint,
         submitted_content: BatchKey,
     },
+    /// A gateway's final report, which has no certificate.
+    Report { interval: Interval, payment: Fingerprint },
     Balance {
         interval: Interval,
         certificate: CertificateSummary,
@@ -126,7 +140,9 @@ impl Observation {
 
     pub fn get_interval(&self) -> Option<Interval> {
         match self.claim {
-            Claim::Receipt { interval, .. } | Claim::Balance { interval, .. } => Some(interval),
+            Claim::Receipt { interval, .. }
+            | Claim::Report { interval, .. }
+            | Claim::Balance { interval, .. } => Some(interval),
             _ => None,
         }
     }

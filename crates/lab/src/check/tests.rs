@@ -259,6 +259,24 @@ fn refuses_a_receipt_for_other_content() {
 }
 
 #[test]
+fn refuses_a_report_with_another_outcome_or_amount() {
+    for (amount, is_settled, expected) in
+        [(5, true, &[][..]), (5, false, &[WrongReport]), (6, true, &[WrongReport])]
+    {
+        let mut fixture = Fixture::new();
+        let [ordered, sent] = [5, amount].map(|amount| fixture.consortium.sign_batch(0, "a", &[(1, amount)]));
+        fixture.append(EntryBody::Batch {
+            batch: ordered,
+            result: BatchResult::Executed(vec![Outcome::Settled]),
+        });
+        let payment = compute_payment_fingerprint(&sent, [is_settled].into_iter());
+        let claim = Claim::Report { interval: fixture.take_interval(), payment };
+        fixture.observations.push(Observation { key: OrderKey::from_position(0), claim });
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
 fn refuses_batches_against_real_time_order() {
     assert_planted(&[RealTimeOrder], |fixture| {
         fixture.observations.clear();

@@ -20,6 +20,8 @@ pub enum ViolationKind {
     LostReceipt,
     /// A receipt is for other content than the submitted one.
     WrongBatch,
+    /// A gateway's report differs from the entry at its position.
+    WrongReport,
     /// A batch was ordered before an operation that had ended when it began.
     RealTimeOrder,
     /// A read misses something that was committed before it began.

@@ -18,7 +18,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, future::join_all, stream};
 use meridel_client::{Client, ClientOptions, NodeEndpoint, VerifiedRead, Verifier};
-use meridel_devnet::{Devnet, Node};
+use meridel_devnet::{Devnet, Gateway, Node};
 use meridel_types::{
     BankId, Genesis, MemberSecrets,
     api::{NodePhase, NodeStatus},
@@ -29,7 +29,7 @@ use tokio::runtime::Runtime;
 pub use self::{faults::*, governance::*, options::*, resources::*, strategy::read_strategy};
 use crate::{
     link::{LINK_FAULTS_FILE_NAME, LinkFaults, ShapedNetwork},
-    load::{BatchSigner, LoadClient},
+    load::{BatchSigner, GatewayClient, LoadClient, MessageFormat},
     timeline::{lock, wait_until},
 };
 
@@ -42,6 +42,7 @@ pub struct Cluster {
     /// Separate, so that a backlog of load does not delay faults and status calls.
     /// Each has one thread, so that a call and its connection never wake another core.
     load_runtimes: Vec<Runtime>,
+    gateways: OnceLock<(MessageFormat, BTreeMap<usize, Arc<Gateway>>)>,
     devnet: Devnet,
     limited_links: Option<ShapedNetwork>,
     /// True if this process starts and ends the nodes.
@@ -98,6 +99,7 @@ impl Cluster {
             load_runtimes: (0..thread_count).map(|_| build_runtime()).collect::<Result<_, _>>()?,
             operator: Client::new(options)?,
             secrets: devnet.get_nodes().iter().map(|_| OnceLock::new()).collect(),
+            gateways: OnceLock::new(),
             liars: Mutex::default(),
             crashes: Mutex::default(),
             devnet,
@@ -176,6 +178,19 @@ impl Cluster {
         Ok(BatchSigner::new(self.get_genesis(), keys.collect::<Result<_>>()?, duration_us))
     }
 
+    /// Starts `program` as the gateway of each of `banks`. Clients that connect later pay through them.
+    pub fn start_gateways(&self, program: &Path, banks: &[usize], format: MessageFormat) -> Result<()> {
+        meridel_network::raise_file_limit()?;
+        let start = |&bank: &usize| Ok((bank, Arc::new(Gateway::start(program, self.get_node(bank))?)));
+        let gateways = banks.iter().map(start).collect::<Result<_>>()?;
+        self.gateways.set((format, gateways)).ok().context("the gateways are already running")
+    }
+
+    pub fn list_gateway_pids(&self) -> Vec<(usize, u32)> {
+        let gateways = self.gateways.get().into_iter().flat_map(|(_, gateways)| gateways);
+        gateways.map(|(bank, gateway)| (*bank, gateway.get_pid())).collect()
+    }
+
     /// Builds `client_count` clients for each driven bank, and connects them to the bank's node. The clients
     /// share one verifier, so this process checks the signatures of each certificate once.
     pub fn connect_clients(&self, client_count: usize) -> Result<BTreeMap<usize, Vec<LoadClient>>> {
@@ -185,10 +200,14 @@ impl Cluster {
             let mut options =
                 ClientOptions::new(Arc::clone(self.operator.get_verifier()), self.get_bank_id(bank));
             options.access_key = Some(self.get_secrets(bank)?.access_key.clone());
-            let client = LoadClient { client: Client::new(options)?, runtime: runtime.handle().clone() };
+            let gateway = self.gateways.get().and_then(|(format, gateways)| {
+                Some(GatewayClient::new(Arc::clone(gateways.get(&bank)?), *format))
+            });
+            let client =
+                LoadClient { client: Client::new(options)?, gateway, runtime: runtime.handle().clone() };
             clients.entry(bank).or_default().push(client);
         }
-        let connect = |LoadClient { client, runtime }: &LoadClient| {
+        let connect = |LoadClient { client, runtime, .. }: &LoadClient| {
             let client = client.with_timeout(STATUS_TIMEOUT);
             runtime.spawn(async move { client.get_node_status().await })
         };

@@ -10,6 +10,7 @@ pub struct ProcessSample {
     pub cpu_seconds: f64,
     pub resident_bytes: u64,
     pub peak_resident_bytes: u64,
+    pub written_bytes: u64,
 }
 
 /// Returns `None` if the process has ended.
@@ -23,7 +24,10 @@ pub fn sample_process(pid: u32) -> Option<ProcessSample> {
         let value = status.lines().find_map(|line| line.strip_prefix(name))?;
         Some(1024 * value.split_whitespace().next()?.parse::<u64>().ok()?)
     };
+    let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+    let written_bytes = io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
     Some(ProcessSample {
+        written_bytes: written_bytes.unwrap_or(0),
         pid,
         cpu_seconds: tick_count as f64 / rustix::param::clock_ticks_per_second() as f64,
         resident_bytes: find_bytes("VmRSS:")?,

@@ -10,9 +10,9 @@ use meridel_client::{Client, ClientError, VerifiedRead};
 use meridel_types::{BankId, BatchKey, Certificate, Currency, EntryBody, ErrorCode, SignedBatch};
 use tokio::runtime::Handle;
 
-use super::{Answer, Call, Class, Completion, HaltFinding, HaltWatch, Operation};
+use super::{Answer, Call, Class, Completion, GatewayClient, HaltFinding, HaltWatch, Operation};
 use crate::{
-    check::{CertificateSummary, Claim, Interval, Observation},
+    check::{CertificateSummary, Claim, Interval, Observation, OrderKey, compute_payment_fingerprint},
     timeline::Clock,
 };
 
@@ -26,6 +26,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 /// A client, and the runtime of its connections and calls.
 pub struct LoadClient {
     pub client: Client,
+    /// If it is set, batches go through it instead of `client`.
+    pub gateway: Option<GatewayClient>,
     pub runtime: Handle,
 }
 
@@ -41,7 +43,22 @@ pub struct Caller {
     pub deadline_us: AtomicU64,
 }
 
-type Result<T = (Answer, Option<Observation>)> = std::result::Result<T, ClientError>;
+/// An attempt without a final answer.
+struct Failure {
+    message: String,
+    /// The attempt was refused for overload, and no node holds the batch.
+    is_refused: bool,
+    is_overloaded: bool,
+}
+
+impl From<ClientError> for Failure {
+    fn from(error: ClientError) -> Self {
+        let is_refused = error.get_code() == Some(ErrorCode::Overloaded);
+        Self { message: error.to_string(), is_refused, is_overloaded: error.is_overloaded() }
+    }
+}
+
+type Result<T = (Answer, Option<Observation>)> = std::result::Result<T, Failure>;
 
 fn summarize_certificate(client: &Client, certificate: &Certificate) -> CertificateSummary {
     let membership = client.get_verifier().get_membership(certificate.header.epoch);
@@ -77,21 +94,26 @@ impl Caller {
     /// Repeats the call until it has a final answer or the deadline has passed.
     pub async fn run_operation(&self, operation: Operation) -> Completion {
         let start_us = self.clock.get_us();
-        let client = self.select_client(&operation).client.with_entry_node(self.bank_ids[operation.node]);
+        let LoadClient { client, gateway, .. } = self.select_client(&operation);
+        let client = client.with_entry_node(self.bank_ids[operation.node]);
         let mut is_refusal_final =
             operation.class == Class::Overload || (self.drops_refused && operation.class != Class::Read);
         let (mut refusal_us, mut retry_delay) = (None, RETRY_DELAY);
         let (answer, observation) = loop {
             let client = client.with_timeout(self.get_timeout());
-            let result = match &operation.call {
-                Call::Submit(batch) => self.submit_batch(client, batch, &operation, start_us).await,
-                Call::Read(currency) => self.read_balance(client, *currency, start_us).await,
+            let result = match (&operation.call, gateway) {
+                (Call::Submit(batch), None) => self.submit_batch(client, batch, &operation, start_us).await,
+                // Boxed, to keep the future of the usual call small.
+                (Call::Submit(batch), Some(gateway)) => {
+                    Box::pin(self.send_payment(client, gateway, batch, start_us)).await
+                }
+                (Call::Read(currency), _) => Box::pin(self.read_balance(client, *currency, start_us)).await,
             };
             let error = match result {
                 Ok(result) => break result,
                 Err(error) => error,
             };
-            let is_refused = error.get_code() == Some(ErrorCode::Overloaded);
+            let is_refused = error.is_refused;
             if is_refused {
                 refusal_us.get_or_insert(self.clock.get_us());
             }
@@ -101,11 +123,11 @@ impl Caller {
             // After any other error, a node may hold the batch.
             is_refusal_final = false;
             if self.get_timeout() <= retry_delay {
-                break (Answer::Unanswered(error.to_string()), None);
+                break (Answer::Unanswered(error.message), None);
             }
             tokio::time::sleep(retry_delay).await;
             retry_delay =
-                if error.is_overloaded() { MAX_RETRY_DELAY.min(2 * retry_delay) } else { RETRY_DELAY };
+                if error.is_overloaded { MAX_RETRY_DELAY.min(2 * retry_delay) } else { RETRY_DELAY };
         };
         // The checker and the history file must see the same end time.
         let observed = observation.as_ref().and_then(Observation::get_interval);
@@ -118,6 +140,32 @@ impl Caller {
         let interval = Interval { start_us, end_us: self.clock.get_us() };
         let (balance, observation) = observe_balance(&client, &read, (client.get_bank(), currency), interval);
         Ok((Answer::Value { balance, ledger_size: read.ledger.size }, Some(observation)))
+    }
+
+    async fn send_payment(
+        &self,
+        client: Client,
+        gateway: &GatewayClient,
+        batch: &SignedBatch,
+        start_us: u64,
+    ) -> Result {
+        let build_failure = |message, is_refused| Failure { message, is_refused, is_overloaded: is_refused };
+        let call = gateway.send_payment(batch, &client.get_genesis().currencies);
+        let result =
+            tokio::time::timeout(self.get_timeout(), call).await.unwrap_or_else(|error| Err(error.into()));
+        let report = result.map_err(|error| build_failure(format!("{error:#}"), false))?;
+        let report = report.ok_or_else(|| build_failure("the gateway's backlog is full".into(), true))?;
+        let interval = Interval { start_us, end_us: self.clock.get_us() };
+        let claim = Claim::Report {
+            interval,
+            payment: compute_payment_fingerprint(batch, report.list_settled_flags()),
+        };
+        let answer = Answer::Report {
+            position: report.position,
+            transfer_count: batch.transfers.len() as u64,
+            settled_count: report.list_settled_flags().map(u64::from).sum(),
+        };
+        Ok((answer, Some(Observation { key: OrderKey::from_position(report.position), claim })))
     }
 
     async fn submit_batch(
@@ -147,7 +195,7 @@ impl Caller {
         let certificate = summarize_certificate(&client, &receipt.certificate);
         let observation = Observation::from_receipt(batch, &receipt, certificate, interval);
         let EntryBody::Batch { result, .. } = receipt.entry.body else {
-            return Err(ClientError::Inconsistent("the receipt of a batch holds no batch".into()));
+            return Err(ClientError::Inconsistent("the receipt of a batch holds no batch".into()).into());
         };
         Ok((Answer::Receipt { position: receipt.position, certificate, result }, Some(observation)))
     }

@@ -138,7 +138,7 @@ impl Shared {
     fn update_progress(&self, completions: &[Completion]) {
         let mut progress = lock(&self.progress);
         for completion in completions {
-            if let Answer::Receipt { position, .. } = completion.answer {
+            if let Some((position, ..)) = completion.answer.summarize_batch() {
                 progress.receipt_count += 1;
                 progress.ledger_size = progress.ledger_size.max(position + 1);
                 progress.newest_scheduled_us = progress.newest_scheduled_us.max(completion.scheduled_us);

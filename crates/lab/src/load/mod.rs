@@ -2,9 +2,11 @@
 
 mod caller;
 mod driver;
+mod gateway;
 mod halt;
 mod latency;
 mod lookahead;
+mod message;
 mod operation;
 mod recorder;
 mod signer;
@@ -12,6 +14,6 @@ mod statistics;
 mod workload;
 
 pub use self::{
-    caller::*, driver::*, halt::*, latency::*, lookahead::*, operation::*, recorder::*, signer::*,
-    statistics::*, workload::*,
+    caller::*, driver::*, gateway::*, halt::*, latency::*, lookahead::*, message::*, operation::*,
+    recorder::*, signer::*, statistics::*, workload::*,
 };

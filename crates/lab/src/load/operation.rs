@@ -1,6 +1,6 @@
 //! One scheduled call, and how it ended.
 
-use meridel_types::{BatchResult, Currency, SignedBatch};
+use meridel_types::{BatchResult, Currency, Outcome, SignedBatch};
 
 use crate::check::{CertificateSummary, Interval, Observation};
 
@@ -41,6 +41,12 @@ pub enum Answer {
         certificate: CertificateSummary,
         result: BatchResult,
     },
+    /// From a gateway.
+    Report {
+        position: u64,
+        transfer_count: u64,
+        settled_count: u64,
+    },
     Value {
         balance: Option<i64>,
         ledger_size: u64,
@@ -50,6 +56,23 @@ pub enum Answer {
     Refused,
     /// With the last error.
     Unanswered(String),
+}
+
+impl Answer {
+    /// Returns the position of an ordered batch, its executed transfers, and those that have settled.
+    pub fn summarize_batch(&self) -> Option<(u64, u64, u64)> {
+        match *self {
+            Self::Receipt { position, result: BatchResult::Executed(ref outcomes), .. } => {
+                let settled = outcomes.iter().filter(|outcome| **outcome == Outcome::Settled);
+                Some((position, outcomes.len() as u64, settled.count() as u64))
+            }
+            Self::Receipt { position, .. } => Some((position, 0, 0)),
+            Self::Report { position, transfer_count, settled_count } => {
+                Some((position, transfer_count, settled_count))
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -66,6 +66,9 @@ fn format_history_line(completion: &Completion) -> serde_json::Value {
             };
             line
         }
+        Answer::Report { position, settled_count, .. } => {
+            json!({"result": "report", "position": position, "settled_count": settled_count})
+        }
         Answer::Value { balance, ledger_size } => {
             json!({"result": "value", "balance": balance, "ledger_size": ledger_size})
         }

@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use meridel_types::{BatchResult, Outcome};
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Class, Completion, Latencies};
@@ -93,15 +92,14 @@ impl Statistics {
                 totals.unanswered_count += 1;
                 self.errors.extend((self.errors.len() < MAX_ERROR_COUNT).then(|| error.clone()));
             }
-            Answer::Receipt { .. } | Answer::Value { .. } => totals.answered_count += 1,
+            Answer::Receipt { .. } | Answer::Report { .. } | Answer::Value { .. } => {
+                totals.answered_count += 1
+            }
         }
         totals.latencies.record_latency(latency_us);
-        if let Answer::Receipt { result, .. } = answer {
-            if let BatchResult::Executed(outcomes) = result {
-                totals.transfer_count += outcomes.len() as u64;
-                totals.settled_count +=
-                    outcomes.iter().filter(|outcome| **outcome == Outcome::Settled).count() as u64;
-            }
+        if let Some((_, transfer_count, settled_count)) = answer.summarize_batch() {
+            totals.transfer_count += transfer_count;
+            totals.settled_count += settled_count;
             let gap_us = latency_us.min(interval.end_us.saturating_sub(self.last_receipt_us));
             self.longest_gap_us = self.longest_gap_us.max(gap_us);
             self.last_receipt_us = self.last_receipt_us.max(interval.end_us);

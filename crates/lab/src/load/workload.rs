@@ -120,6 +120,11 @@ impl Workload {
         })
     }
 
+    /// Lets the debtors send the whole rate, instead of their share of it.
+    pub fn with_whole_rate(self) -> Self {
+        Self { share: 1.0, ..self }
+    }
+
     /// Signs up to `lookahead_bytes` of batches before it returns.
     pub fn into_schedule(self, duration_us: u64, lookahead_bytes: u64) -> Schedule {
         let WorkloadOptions { rate, read_rate, transfers_per_batch, large_batch, .. } = self.options;

@@ -71,6 +71,7 @@ pub struct Report {
     pub bank_p99_ms: BTreeMap<usize, f64>,
     pub bank_p99_ratio: Option<f64>,
     pub start_lag_ms: Percentiles,
+    pub gateways: BTreeMap<usize, Usage>,
     pub generator: Usage,
     pub check: CheckReport,
     pub errors: Vec<String>,
@@ -174,6 +175,7 @@ impl From<Record> for Report {
                 .map(|median| round_figure(worst_bank_ms / median)),
             bank_p99_ms,
             start_lag_ms: statistics.start_lags.compute_percentiles(),
+            gateways: record.gateways,
             generator: record.generator,
             check: CheckReport {
                 entry_count: check.entry_count,

@@ -32,6 +32,9 @@ pub struct Usage {
     /// The mean while the load was scheduled.
     pub cpu_cores: f64,
     pub peak_memory_bytes: u64,
+    /// What the process wrote to disks meanwhile.
+    #[serde(default)]
+    pub written_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -84,6 +87,8 @@ pub struct Record {
     #[serde(default)]
     pub start_sample: Sample,
     pub samples: Vec<Sample>,
+    #[serde(default)]
+    pub gateways: BTreeMap<usize, Usage>,
     pub generator: Usage,
     /// The nodes that exited by themselves, each with the end of its log.
     pub crashes: Vec<String>,
@@ -120,6 +125,7 @@ impl Record {
             self.ledger = other.ledger;
         }
         self.nodes.extend(other.nodes);
+        self.gateways.extend(other.gateways);
         self.labels.extend(other.labels);
         self.events.extend(other.events);
         self.events.sort_by_key(|event| event.at_us);
@@ -202,6 +208,7 @@ mod tests {
             events: Vec::new(),
             start_sample: Sample::default(),
             samples: Vec::new(),
+            gateways: BTreeMap::new(),
             generator: Usage::default(),
             crashes: Vec::new(),
         };

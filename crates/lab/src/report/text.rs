@@ -92,6 +92,14 @@ impl Report {
         if let Some(bytes) = self.disk_bytes_per_transfer {
             writeln!(formatter, "disk         {bytes} bytes per transfer, the write-ahead log included")?;
         }
+        for (bank, usage) in &self.gateways {
+            let (cores, mib, written_mib) =
+                (usage.cpu_cores, usage.peak_memory_bytes as f64 / MIB, usage.written_bytes as f64 / MIB);
+            writeln!(
+                formatter,
+                "gateway {bank:<4} {cores:.2} cores, {mib:.0} MiB; {written_mib:.0} MiB written"
+            )?;
+        }
         let (cores, mib) = (self.generator.cpu_cores, self.generator.peak_memory_bytes as f64 / MIB);
         writeln!(formatter, "generator    {cores:.2} cores, {mib:.0} MiB; start lag {}", self.start_lag_ms)
     }

@@ -179,6 +179,7 @@ impl DrainedSession {
             events: events.list_events(),
             start_sample: samples.start,
             samples: samples.seconds,
+            gateways: samples.gateways,
             generator: samples.generator,
             crashes: cluster.list_crashes(),
         })

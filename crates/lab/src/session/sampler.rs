@@ -22,6 +22,7 @@ pub struct Samples {
     /// At the end of each second.
     pub seconds: Vec<Sample>,
     pub nodes: BTreeMap<usize, Usage>,
+    pub gateways: BTreeMap<usize, Usage>,
     pub generator: Usage,
 }
 
@@ -31,6 +32,7 @@ struct Meter {
     previous: Option<ProcessSample>,
     cpu_seconds: f64,
     peak_memory_bytes: u64,
+    written_bytes: u64,
 }
 
 impl Meter {
@@ -38,13 +40,15 @@ impl Meter {
         let previous = self.previous.replace(sample).filter(|previous| previous.pid == sample.pid);
         if !is_first_round {
             self.cpu_seconds += sample.cpu_seconds - previous.map_or(0.0, |previous| previous.cpu_seconds);
+            self.written_bytes +=
+                sample.written_bytes.saturating_sub(previous.map_or(0, |previous| previous.written_bytes));
         }
         self.peak_memory_bytes = self.peak_memory_bytes.max(sample.peak_resident_bytes);
     }
 
     fn to_usage(&self, elapsed_us: u64) -> Usage {
         let cpu_cores = (self.cpu_seconds * 1e9 / elapsed_us.max(1) as f64).round() / 1e3;
-        Usage { cpu_cores, peak_memory_bytes: self.peak_memory_bytes }
+        Usage { cpu_cores, peak_memory_bytes: self.peak_memory_bytes, written_bytes: self.written_bytes }
     }
 }
 
@@ -71,6 +75,7 @@ impl Sampler {
 fn collect_samples(cluster: &Cluster, clock: Clock, duration_us: u64, is_stopping: &AtomicBool) -> Samples {
     let (mut meters, mut generator, mut seconds) =
         (BTreeMap::<_, Meter>::new(), Meter::default(), Vec::new());
+    let mut gateway_meters = BTreeMap::<_, Meter>::new();
     for time_us in (0..).step_by(1_000_000) {
         let is_running = clock.sleep_until(duration_us.min(time_us), || is_stopping.load(Ordering::Relaxed));
         let (mut memory_bytes, elapsed_us) = (0, clock.get_us());
@@ -78,6 +83,11 @@ fn collect_samples(cluster: &Cluster, clock: Clock, duration_us: u64, is_stoppin
             if let Some(sample) = sample_process(pid) {
                 meters.entry(bank).or_default().add_sample(sample, time_us == 0);
                 memory_bytes = memory_bytes.max(sample.resident_bytes);
+            }
+        }
+        for (bank, pid) in cluster.list_gateway_pids() {
+            if let Some(sample) = sample_process(pid) {
+                gateway_meters.entry(bank).or_default().add_sample(sample, time_us == 0);
             }
         }
         if let Some(sample) = sample_process(std::process::id()) {
@@ -89,9 +99,11 @@ fn collect_samples(cluster: &Cluster, clock: Clock, duration_us: u64, is_stoppin
         let (epoch, view) = status.map(|status| (status.epoch, status.view)).unzip();
         seconds.push(Sample { epoch, view, ledger_size, memory_bytes });
         if !is_running || time_us >= duration_us {
-            let nodes = meters.iter().map(|(bank, meter)| (*bank, meter.to_usage(elapsed_us))).collect();
+            let [nodes, gateways] = [meters, gateway_meters].map(|meters| {
+                meters.iter().map(|(bank, meter)| (*bank, meter.to_usage(elapsed_us))).collect()
+            });
             let start = seconds.remove(0);
-            return Samples { start, seconds, nodes, generator: generator.to_usage(elapsed_us) };
+            return Samples { start, seconds, nodes, gateways, generator: generator.to_usage(elapsed_us) };
         }
     }
     unreachable!("the times never end")
