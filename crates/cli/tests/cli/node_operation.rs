@@ -38,6 +38,19 @@ fn is_accepted(devnet: &Devnet, token: &str) -> bool {
 }
 
 #[test]
+fn entry_node_counts_a_batch_in_every_stage() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    workspace.settle_payment(0, "a");
+    let fetch_stage = |suffix: &str, stage: &str| {
+        fetch_metric(&devnet, &format!("meridel_batch_stage_seconds_{suffix}{{stage=\"{stage}\"}}"))
+    };
+    let stages = ["outbox", "proposal", "data", "execution", "prepare", "sync", "commit"];
+    wait_until(|| stages.iter().all(|stage| fetch_stage("count", stage) == Some(1.0)));
+    assert!(stages.iter().map(|stage| fetch_stage("sum", stage).unwrap()).sum::<f64>() > 0.0);
+}
+
+#[test]
 fn reload_command_reports_each_failure_and_revokes_tokens_regardless() {
     let workspace = Workspace::new();
     let devnet = workspace.start_cluster(4);
