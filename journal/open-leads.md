@@ -12,20 +12,10 @@ A model tester of the history had three leads on the gateway, which were judged 
 - Any paying token can end a suspension, whatever its limits. The payment was accepted within those of its own token, and a retry is free.
 - After a restore, a correction gets DU01 from a suspended payment that was refused after the backup. That answer names the payment, and the correction has paid nothing.
 
-The fixes for 0.5.0 have these limits, by reading. Each can move money wrongly or lose a key, and none has a test yet:
-
-- A journal that is new or restored reads a message's deadline in its present time zone, when it decides that no lost signature can settle.
-- A restart of the gateway while ledger time is ahead can lengthen an expiry by that lead.
-- The cancellation of a withdrawal from an earlier release covers one value of `atomic`.
-- A stop waits 25 s for an HSM login. A longer stall can still empty a SoftHSM token.
-
-Model testers of those fixes saw each of these once:
+Model testers of the fixes for 0.5.0 saw each of these once:
 
 - Four payments stayed held after one of six load runs with withdrawals, kills and halts.
-- After a lost journal, a retry without the `batch_id` parameter got 422, and the first request settled.
 - With the gateway's clock ahead together with the voters', a token paid twice its `daily_amount`.
-- A held test message settled after `accept_test_messages` had been removed.
-- `motion submit` of an executed freeze prints its old receipt and exits 0, although the bank has been unfrozen since.
 - With ledger time 10 days ahead, an offline `motion propose freeze` was refused as expired. `meridel freeze` worked.
 - Root's `keys rotate` wrote the gateway user's key, and then failed on a `--public-output` in root's directory.
 - On an overloaded machine, a node stayed in `recovering` once, and two others refused connections after a start. Their logs were lost.

@@ -11,8 +11,8 @@ use meridel_client::{Client, ClientConfig, ClientError, VerifiedRead, get_unix_m
 use meridel_keystore::read_genesis;
 use meridel_ledger::validate_motion;
 use meridel_types::{
-    Approval, BankId, DAY_MS, Decision, EntryBody, ErrorCode, Genesis, Halt, MOTION_VERSION, MemberStatus,
-    Motion, MotionAction, Nonce, Receipt, SignedMotion, VotingKey,
+    Approval, BankId, Controls, DAY_MS, Decision, EntryBody, ErrorCode, Genesis, Halt, MOTION_VERSION,
+    MemberStatus, Motion, MotionAction, Nonce, Receipt, SignedMotion, VotingKey,
 };
 use serde::Serialize;
 
@@ -432,11 +432,35 @@ async fn submit_motion(arguments: SubmitArguments, output: &Output) -> Result<()
     let signed = SignedMotion { motion, approvals };
     report_decision(&client, client.submit_motion(&signed).await, receipt_file, output).await?;
     let action = &signed.motion.action;
+    check_controls(&client, action).await?;
     if action.find_sole_approver().is_none()
         && let Some(warning) = find_account_warning(&client.with_timeout(CANDIDATE_TIMEOUT), action).await
     {
         print_note(&format!("warning: {warning}"));
     }
+    Ok(())
+}
+
+/// The retry of a motion gets its old receipt, which does not show that a later motion has reversed it.
+async fn check_controls(client: &Client, action: &MotionAction) -> Result<()> {
+    let (bank, state, expected, has_state): (_, _, _, fn(&Controls) -> bool) = match *action {
+        MotionAction::Freeze { bank } => (bank, "frozen", true, Controls::is_frozen),
+        MotionAction::Unfreeze { bank, .. } => (bank, "frozen", false, Controls::is_frozen),
+        MotionAction::Suspend { bank } => (bank, "suspended", true, |controls| controls.is_suspended),
+        MotionAction::Reinstate { bank } => (bank, "suspended", false, |controls| controls.is_suspended),
+        _ => return Ok(()),
+    };
+    let read = client.read_state(Some(bank), false).await.map_err(|error| {
+        SubmitFailure::Unknown(format!(
+            "the motion has executed, but it is unknown whether {bank} is {state} now: {error}\n\
+             Submit the same files again."
+        ))
+    })?;
+    ensure!(
+        has_state(&read.controls) == expected,
+        "{bank} is {}{state} now: a later motion has reversed this one, which cannot execute again; propose a new one",
+        if expected { "not " } else { "" }
+    );
     Ok(())
 }
 

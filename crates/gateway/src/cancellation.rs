@@ -16,6 +16,9 @@ use crate::{
     message::Payment,
 };
 
+const REVOCATION_CAUSE: &str = "the journal is new or restored, so it refuses nothing until the ledger has \
+    revoked the signatures of an earlier one";
+
 /// Signs a batch without transfers, and returns its receipt. It sends nothing in a halt, since the nodes would
 /// keep the batch for the whole halt, in which the journal may be replaced.
 pub trait RecordSender: Sync {
@@ -29,14 +32,6 @@ impl RecordSender for Client {
             None => Ok(self.submit_batch(&self.sign_batch(batch)?).await?),
         }
     }
-}
-
-/// Names `batch` with either value of `atomic`, which a library's copy may leave at its default.
-pub(crate) fn list_cancelled_batches(
-    batch: &Batch,
-    convert: fn(&Batch) -> CancelledBatch,
-) -> Vec<CancelledBatch> {
-    vec![convert(batch), convert(&Batch { atomic: !batch.atomic, ..batch.clone() })]
 }
 
 pub(crate) struct Record {
@@ -98,6 +93,21 @@ impl Driver {
         Ok(self.journal.forget_revoked_signatures().await?)
     }
 
+    /// Revokes every signature of a replaced journal, for the refusal of a message whose batch is unknown.
+    pub(crate) async fn revoke_signatures(&self, time_ms: u64, sender: &impl RecordSender) -> Result<()> {
+        if self.journal.has_lost_signatures().await? {
+            let min_ledger_size = self.compute_revoking_size()?;
+            let withdrawal = Withdrawal { min_ledger_size, message: Vec::new(), delegation: None };
+            let record = Record { withdrawal, cancelled_batches: Vec::new(), expires_at_ms: None };
+            self.publish_record(record, time_ms, sender).await.context(REVOCATION_CAUSE)?;
+            ensure!(
+                !self.journal.has_lost_signatures().await?,
+                "{REVOCATION_CAUSE}: the record had no effect"
+            );
+        }
+        Ok(())
+    }
+
     /// Publishes what the ledger lacks for a final refusal of `payment`. The caller must then look for a copy
     /// that was ordered first. `is_late` is [`crate::result::Refusal::is_past_date_window`].
     pub(crate) async fn record_refusal(
@@ -115,15 +125,10 @@ impl Driver {
         let withdrawal = Withdrawal { min_ledger_size, message: Vec::new(), delegation: None };
         let cause = match needs_cancellation {
             true => "the date window has ended, and the ledger has not recorded the refusal yet",
-            false => {
-                "the journal is new or restored, so it refuses nothing until the ledger has revoked the \
-                 signatures of an earlier one"
-            }
+            false => REVOCATION_CAUSE,
         };
-        let cancelled_batches = match needs_cancellation {
-            true => list_cancelled_batches(&payment.batch, CancelledBatch::from_late_refusal),
-            false => Vec::new(),
-        };
+        let cancelled_batches =
+            Vec::from_iter(needs_cancellation.then(|| CancelledBatch::from_late_refusal(&payment.batch)));
         let record = Record { withdrawal, cancelled_batches, expires_at_ms: None };
         self.publish_record(record, time_ms, sender).await.context(cause)?;
         ensure!(find_record().await?.is_none(), "{cause}: the record had no effect");

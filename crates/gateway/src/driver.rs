@@ -327,6 +327,11 @@ impl Driver {
                     }
                     (Some(ledger.time_ms), self.journal.search_date_window(payment, ledger).await?)
                 }
+                None if rejection.depends_on_options && self.journal.has_lost_signatures().await? => {
+                    let time_ms = self.scan_history().await?.0.ledger.time_ms;
+                    self.revoke_signatures(time_ms, sender).await?;
+                    (Some(time_ms), Vec::new())
+                }
                 None => match tokio::time::timeout(SHORT_READ_TIMEOUT, self.read_ledger()).await {
                     Ok(Ok(VerifiedRead { ledger, .. })) => {
                         self.journal.index_history(ledger).await?;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_client::get_unix_ms;
 use tokio::{sync::watch, time::Instant};
 
@@ -29,6 +30,23 @@ pub(crate) fn check_ledger_time(ledger_time_ms: u64) -> Result<(), TimeAheadErro
     if compute_lead_ms(ledger_time_ms) > MAX_LEAD_MS { Err(TimeAheadError) } else { Ok(()) }
 }
 
+/// The start of an expiry by the local clock, stored while the two clocks disagree. The expiry in the journal
+/// then counts from ledger time, and is only an upper bound.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProvisionalStart {
+    local_ms: u64,
+    epoch: u64,
+}
+
+impl ProvisionalStart {
+    /// Returns its age at `instant`, unless the local clock may have been corrected since. That is ruled out
+    /// while ledger time is still ahead. After a reset of ledger time, which ends an epoch, no other clock is left.
+    pub fn find_age_ms(&self, clock: &LedgerClock, instant: Instant) -> Option<u64> {
+        (clock.is_ahead() || clock.epoch != self.epoch)
+            .then(|| clock.convert_to_local_ms(instant).saturating_sub(self.local_ms))
+    }
+}
+
 /// A verified ledger time, and when it arrived.
 #[derive(Clone, Copy)]
 pub(crate) struct LedgerClock {
@@ -36,6 +54,7 @@ pub(crate) struct LedgerClock {
     instant: Instant,
     /// `time_ms` minus the local time at `instant`.
     lead_ms: i64,
+    epoch: u64,
 }
 
 impl LedgerClock {
@@ -48,6 +67,16 @@ impl LedgerClock {
         let [later_ms, earlier_ms] =
             [instant - self.instant, self.instant - instant].map(|duration| duration.as_millis() as u64);
         (self.time_ms + later_ms).saturating_sub(earlier_ms)
+    }
+
+    fn convert_to_local_ms(&self, instant: Instant) -> u64 {
+        self.convert_instant(instant).saturating_sub_signed(self.lead_ms)
+    }
+
+    /// Returns `None` unless ledger time is ahead. The expiry has begun `age_ms` before `instant`.
+    pub fn find_provisional_start(&self, instant: Instant, age_ms: u64) -> Option<ProvisionalStart> {
+        let local_ms = self.convert_to_local_ms(instant).saturating_sub(age_ms);
+        self.is_ahead().then_some(ProvisionalStart { local_ms, epoch: self.epoch })
     }
 }
 
@@ -63,8 +92,8 @@ struct Reads {
 pub(crate) struct LedgerTime(watch::Sender<Option<Reads>>);
 
 impl LedgerTime {
-    pub fn record_read(&self, time_ms: u64, arrival: Instant) -> LedgerClock {
-        let last = LedgerClock { time_ms, instant: arrival, lead_ms: compute_lead_ms(time_ms) };
+    pub fn record_read(&self, time_ms: u64, epoch: u64, arrival: Instant) -> LedgerClock {
+        let last = LedgerClock { time_ms, instant: arrival, lead_ms: compute_lead_ms(time_ms), epoch };
         self.0.send_modify(|reads| {
             let confirmed = (!last.is_ahead()).then_some(last).or(reads.and_then(|reads| reads.confirmed));
             *reads = Some(Reads { last, confirmed });
@@ -93,10 +122,10 @@ impl LedgerTime {
         Some(self.0.borrow().as_ref()?.confirmed?.convert_instant(Instant::now()))
     }
 
-    /// Like [`Self::estimate_time_ms`], but falls back on a time that is ahead. Whichever clock is wrong, the
-    /// correct time is not later than that.
-    pub fn estimate_max_time_ms(&self) -> Option<u64> {
-        self.0.borrow().map(|reads| reads.confirmed.unwrap_or(reads.last).convert_instant(Instant::now()))
+    /// Returns the last read that was not ahead, else the last one. Whichever clock is wrong, the correct time
+    /// is not later than that.
+    pub fn get_latest_clock(&self) -> Option<LedgerClock> {
+        self.0.borrow().map(|reads| reads.confirmed.unwrap_or(reads.last))
     }
 
     pub fn get_read_age(&self) -> Option<Duration> {
@@ -131,7 +160,7 @@ mod tests {
             (u64::MAX, false),
         ] {
             assert_eq!(
-                ledger_time.record_read(time_ms, Instant::now()).is_ahead(),
+                ledger_time.record_read(time_ms, 0, Instant::now()).is_ahead(),
                 !is_accepted,
                 "{time_ms}"
             );

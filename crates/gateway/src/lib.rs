@@ -146,15 +146,15 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     let reload =
         serve_reloads(reloads, config_path, config.clone(), credentials.clone(), server.get_tls_slot());
     let validity_ms = 1000 * u64::from(config.expires_in_s);
-    let submitter = match Submitter::start(
-        client.clone(),
-        config.client.clone(),
-        Driver::new(client.clone(), journal.clone()),
-        validity_ms,
-        Arc::clone(&monitor),
-    )
-    .await
-    {
+    let mut parse_options = client_config.build_parse_options();
+    parse_options.ignored_columns.extend_from_slice(&config.ignore_columns);
+    let start_submitter = async {
+        journal.record_parse_options(&parse_options).await?;
+        let driver = Driver::new(client.clone(), journal.clone());
+        Submitter::start(client.clone(), config.client.clone(), driver, validity_ms, Arc::clone(&monitor))
+            .await
+    };
+    let submitter = match start_submitter.await {
         Ok(submitter) => submitter,
         Err(error) => return Err(journal.close(journal_exit).await.err().unwrap_or(error)),
     };
@@ -166,8 +166,6 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     // Standard output may be a full pipe. A descriptor of its own keeps the lock of `io::stdout` free.
     let mut stdout = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
     std::thread::spawn(move || stdout.write_all(ready_line.as_bytes()));
-    let mut parse_options = client_config.build_parse_options();
-    parse_options.ignored_columns.extend_from_slice(&config.ignore_columns);
     let gateway = Arc::new(Gateway {
         parsers: BlockingPool::new(MAX_PARSER_COUNT),
         file_parser: Arc::new(FileParser::new(client.clone())),

@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    journal::PendingPayment,
+    journal::{Expiry, PendingPayment},
     message::{Payment, Priority},
     result::PaymentResult,
 };
@@ -113,13 +113,15 @@ pub(crate) struct Candidate {
 #[derive(Clone, Copy)]
 pub(crate) struct ExpiryStart {
     pub instant: Instant,
-    /// The estimated expiry in the journal.
-    pub stored_ms: Option<u64>,
+    /// For how long it had counted at `instant`. It is unknown from a restart until the first read.
+    pub age_ms: Option<u64>,
+    /// The estimate in the journal.
+    pub stored: Option<Expiry>,
 }
 
 impl ExpiryStart {
-    pub fn new(stored_ms: Option<u64>) -> Self {
-        Self { instant: Instant::now(), stored_ms }
+    pub fn new(stored: Option<Expiry>) -> Self {
+        Self { instant: Instant::now(), age_ms: Some(0), stored }
     }
 }
 
@@ -414,8 +416,13 @@ impl Queue {
             .collect()
     }
 
-    pub fn record_expiry_estimate(&mut self, sequence: u64, stored_ms: u64) {
-        self.expiry_starts.entry(sequence).and_modify(|start| start.stored_ms = Some(stored_ms));
+    pub fn record_expiry_estimate(&mut self, sequence: u64, estimate: ExpiryStart) {
+        // A later start has replaced it if the payment was sent again meanwhile.
+        if let Some(start) =
+            self.expiry_starts.get_mut(&sequence).filter(|start| start.instant == estimate.instant)
+        {
+            *start = estimate;
+        }
     }
 
     pub fn remove_expiry_start(&mut self, sequence: u64) {

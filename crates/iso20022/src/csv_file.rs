@@ -311,15 +311,19 @@ impl BatchReader<'_> {
         if rejections.len() > lines.len() {
             lines.push(format!("{} more rows are invalid", rejections.len() - lines.len()));
         }
-        Err(first.reason.with(lines.join("\n")))
+        let depends_on_options = rejections.iter().all(|rejection| rejection.depends_on_options);
+        Err(Rejection { depends_on_options, ..first.reason.with(lines.join("\n")) })
     }
 }
 
 fn reject_missing_value(name: &str, flag: &str) -> Rejection {
-    Reason::Malformed.with(format!(
-        "{name} is missing: add a {name} column or pass {flag}; \
-         it has no default, because a default would turn a repeated upload into a second payment"
-    ))
+    Reason::Malformed
+        .with(format!(
+            "{name} is missing: add a {name} column or pass {flag}; \
+         it has no default, because a default would turn a repeated upload into a second payment. \
+         If this file was sent before, it may have been paid: send it again with that {name}"
+        ))
+        .mark_option_dependent()
 }
 
 pub(crate) fn parse_csv(

@@ -329,11 +329,13 @@ pub(crate) fn merge_value<T: PartialEq + fmt::Display>(
     value: T,
 ) -> Result<(), Rejection> {
     match current {
-        Some(current) if *current != value => Err(Reason::Malformed.with(format!(
-            "{name} is {}, but was already given as {}; one file is one batch with one {name}",
-            quote_excerpt(&value.to_string()),
-            quote_excerpt(&current.to_string()),
-        ))),
+        Some(current) if *current != value => Err(Reason::Malformed
+            .with(format!(
+                "{name} is {}, but was already given as {}; one file is one batch with one {name}",
+                quote_excerpt(&value.to_string()),
+                quote_excerpt(&current.to_string()),
+            ))
+            .mark_option_dependent()),
         _ => {
             *current = Some(value);
             Ok(())

@@ -84,7 +84,13 @@ impl Reason {
     }
 
     pub fn with(self, message: impl Into<String>) -> Rejection {
-        Rejection { reason: self, message: message.into(), original: None, file: None }
+        Rejection {
+            reason: self,
+            message: message.into(),
+            original: None,
+            file: None,
+            depends_on_options: false,
+        }
     }
 }
 
@@ -100,9 +106,15 @@ pub struct Rejection {
     /// The batch, if only an instruction or a total beside it is refused. It must not be sent, but it may have
     /// settled before, without that instruction or under a version that ignored it.
     pub file: Option<Box<PaymentFile>>,
+    /// Whether the same bytes may be valid with another `batch_id`, `date` or `atomic` from the caller.
+    pub depends_on_options: bool,
 }
 
 impl Rejection {
+    pub(crate) fn mark_option_dependent(self) -> Self {
+        Self { depends_on_options: true, ..self }
+    }
+
     /// Names the message, so that one whose id is known is not answered as if it were new.
     pub fn add_batch_id(mut self, batch_id: Option<&str>) -> Self {
         if let (None, Some(batch_id)) =

@@ -20,7 +20,7 @@ pub const MAX_CANCELLATION_COUNT: usize = 2048;
 const MAX_TOTAL_COUNT: usize = 32 * MAX_CANCELLATION_COUNT;
 /// A bank's records exceed its bound by this fraction before they are trimmed, so that few insertions sort them.
 const SLACK_DIVISOR: usize = 8;
-/// At the largest bound, the filter matches 1% of other batches once it holds 54,000 records.
+/// At the largest bound, the filter matches 2% of other batches once it holds 54,000 records.
 const FILTER_BYTES_PER_RECORD: usize = 32;
 const FILTER_PROBE_COUNT: u32 = 6;
 const FILTER_PROBE_BITS: u32 = u128::BITS / FILTER_PROBE_COUNT;
@@ -69,6 +69,11 @@ impl OverflowFilter {
 }
 
 impl BankCancellations {
+    fn has_record(&self, key: CancellationKey, date: Date) -> bool {
+        let candidates = &self.records[self.records.partition_point(|record| record.key < key)..];
+        candidates.iter().take_while(|record| record.key == key).any(|record| record.covers_date(date))
+    }
+
     /// Keeps the `max_count` records with the latest `last_date`.
     fn trim_records(&mut self, max_count: usize, time_ms: u64) {
         let has_ended = |last_date: Date| last_date.get_window_ms().end <= time_ms;
@@ -102,19 +107,17 @@ impl Cancellations {
         else {
             return Ok(());
         };
-        let key = CancellationKey::from_batch(batch);
-        let candidates = &bank.records[bank.records.partition_point(|record| record.key < key)..];
-        if candidates
-            .iter()
-            .take_while(|record| record.key == key)
-            .any(|record| record.covers_date(batch.date))
-        {
+        let keys = CancellationKey::list_matching(batch);
+        if keys.iter().any(|&key| bank.has_record(key, batch.date)) {
             return Err(ErrorCode::Cancelled.with(
                 "the debtor has cancelled the batch with this batch_id and these transfers; this copy has not settled and never will",
             ));
         }
         if Some(batch.date) <= bank.date_floor
-            || bank.overflow.as_ref().is_some_and(|filter| filter.may_contain(key, batch.date))
+            || bank
+                .overflow
+                .as_ref()
+                .is_some_and(|filter| keys.iter().any(|&key| filter.may_contain(key, batch.date)))
         {
             return Err(ErrorCode::OutsideDateWindow.with(format!(
                 "the debtor has cancelled more batches around {} than the ledger lists, and this may be one; send it \

@@ -71,6 +71,7 @@ fn every_copy_of_a_distant_batch_is_cancelled_and_next_months_is_not() {
     for (batch_id, day_offset) in [("042", 300), ("42", 300), ("42.0", 295), ("042", 301)] {
         let copy = build_payment(&fixture, batch_id, day_offset);
         assert_cancelled(&mut fixture, Batch { expires_at_ms: 0, ..copy.clone() });
+        assert_cancelled(&mut fixture, Batch { atomic: true, ..copy.clone() });
         assert_cancelled(&mut fixture, copy);
     }
     fixture.time_ms += 7 * DAY_MS;

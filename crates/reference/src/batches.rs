@@ -151,13 +151,11 @@ impl Reference {
         !self.cancelled_batches.is_empty()
             && batch.history_check.is_none()
             && !batch.transfers.is_empty()
-            && self.cancelled_batches.get(&(batch.debtor, CancellationKey::from_batch(batch))).is_some_and(
-                |records| {
-                    records
-                        .iter()
-                        .any(|record| record.first_date <= batch.date && batch.date <= record.last_date)
-                },
-            )
+            && CancellationKey::list_matching(batch)
+                .into_iter()
+                .filter_map(|key| self.cancelled_batches.get(&(batch.debtor, key)))
+                .flatten()
+                .any(|record| record.first_date <= batch.date && batch.date <= record.last_date)
     }
 
     pub fn is_allowance_used_up(&self, bank: BankId, time_ms: u64) -> bool {

@@ -55,12 +55,16 @@ pub fn normalize_batch_id(batch_id: &str) -> &str {
 
 /// Covers `atomic` and the transfers. A library's copy of a gateway's batch lacks the derived UETRs.
 pub fn compute_transfers_hash(batch: &Batch, includes_derived: bool) -> Hash {
+    hash_transfers(batch, batch.atomic, includes_derived)
+}
+
+fn hash_transfers(batch: &Batch, atomic: bool, includes_derived: bool) -> Hash {
     let select_fields = |transfer| {
         let &Transfer { creditor, currency, amount, ref reference, uetr } = transfer;
         (creditor, currency, amount, reference, uetr.filter(|uetr| includes_derived || !uetr.is_derived()))
     };
     let transfers: Vec<_> = batch.transfers.iter().map(select_fields).collect();
-    Hash::digest_value("meridel/fingerprint/1", &(batch.atomic, transfers))
+    Hash::digest_value("meridel/fingerprint/1", &(atomic, transfers))
 }
 
 impl CancellationKey {
@@ -75,6 +79,13 @@ impl CancellationKey {
 
     pub fn from_batch(batch: &Batch) -> Self {
         Self::new(batch.debtor, &batch.batch_id, compute_transfers_hash(batch, false))
+    }
+
+    /// Returns the keys that cancel `batch`: one for each value of `atomic`, which a copy may leave at its
+    /// default. The withdrawals of earlier releases hold the hash for only one of them.
+    pub fn list_matching(batch: &Batch) -> [Self; 2] {
+        [false, true]
+            .map(|atomic| Self::new(batch.debtor, &batch.batch_id, hash_transfers(batch, atomic, false)))
     }
 }
 
@@ -100,7 +111,7 @@ impl CancelledBatch {
     }
 
     pub fn matches(&self, batch: &Batch) -> bool {
-        self.covers_date(batch.date) && self.key == CancellationKey::from_batch(batch)
+        self.covers_date(batch.date) && CancellationKey::list_matching(batch).contains(&self.key)
     }
 }
 

@@ -89,3 +89,27 @@ fn the_runbook_for_a_default_suspends_the_member_and_other_motions_warn_that_the
     assert_eq!(pay_bank_1(&workspace, 0, "after"), "settled");
     workspace.run_json(&format!("audit {}", get_config(0)));
 }
+
+#[test]
+fn the_retry_of_a_motion_fails_once_a_later_one_has_reversed_it() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_cluster(4);
+    let bank = get_bank(0);
+    let submit_motion = |action: &str, approval_count| {
+        let command =
+            format!("motion submit {} {}", get_config(0), workspace.prepare_motion(action, approval_count));
+        assert_eq!(workspace.run_json(&command), workspace.run_json(&command));
+        command
+    };
+    let assert_reversed = |command: &str, state| {
+        assert_eq!(workspace.run_failing(command, &format!("{bank} is {state} now")).exit_code, 1);
+    };
+    let freeze = submit_motion(&format!("freeze {bank}"), 1);
+    let unfreeze = submit_motion(&format!("unfreeze {bank} 0"), 1);
+    assert_reversed(&freeze, "not frozen");
+    workspace.run_json(&build_order("freeze", 0, "payment"));
+    assert_reversed(&unfreeze, "frozen");
+    let suspend = submit_motion(&format!("suspend {bank}"), 4);
+    submit_motion(&format!("reinstate {bank}"), 4);
+    assert_reversed(&suspend, "not suspended");
+}

@@ -152,10 +152,10 @@ async fn admit_payment(
         check_capacity(gateway, payment.priority, payment.window.get_earliest_ms() > time_ms)
     });
     let held_capacity = check_capacity(gateway, payment.priority, true);
-    let expires_at_ms = submitter.estimate_expiry_ms(&payment);
+    let expiry = submitter.estimate_expiry(&payment);
     let terms = AdmissionTerms {
         ledger_time_ms,
-        expires_at_ms,
+        expiry,
         allows_new: capacity.is_ok() && !is_premature,
         allows_resumption,
         allows_held: held_capacity.is_ok(),
@@ -174,9 +174,7 @@ async fn admit_payment(
             _ => monitor.record_admission(&payment, &admission),
         }
         let (sequence, progress) = match admission {
-            Admission::Accepted(stored) => {
-                (Some(stored.sequence), submitter.track_payment(stored, expires_at_ms))
-            }
+            Admission::Accepted(stored) => (Some(stored.sequence), submitter.track_payment(stored, expiry)),
             Admission::Repeated(stored) => {
                 submitter.update_queue(|queue| queue.end_suspension(stored.sequence));
                 (Some(stored.sequence), submitter.track_payment(stored, None))

@@ -7,7 +7,7 @@ use meridel_types::{Error, Receipt};
 
 use super::{
     Journal,
-    claims::update_expiry,
+    expiries::{Expiry, store_expiry},
     known::KnownReader,
     payments::{StoredPayment, delete_finished_payment, insert_payment, list_payments},
     readings::{PaymentRequest, is_unverified, store_request, verify_reading},
@@ -42,7 +42,7 @@ pub(crate) enum Admission {
 /// The circumstances of an admission.
 pub(crate) struct AdmissionTerms {
     pub ledger_time_ms: Option<u64>,
-    pub expires_at_ms: Option<u64>,
+    pub expiry: Option<Expiry>,
     pub allows_new: bool,
     /// Whether a retry may end a suspension.
     pub allows_resumption: bool,
@@ -85,7 +85,7 @@ impl StoredPayment {
 fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTerms) -> Result<Admission> {
     let AdmissionTerms {
         ledger_time_ms,
-        expires_at_ms,
+        expiry,
         allows_new,
         allows_resumption,
         allows_held,
@@ -122,7 +122,7 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
                 }
                 store_request(records, stored.sequence, &request)?;
                 remove_suspension(records, stored.sequence)?;
-                update_expiry(records, stored.sequence, |_| expires_at_ms)?;
+                store_expiry(records, stored.sequence, expiry)?;
             }
             return Ok(Admission::Repeated(stored));
         }
@@ -171,7 +171,10 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
         }
     }
     refused.iter().try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id))?;
-    let sequence = insert_payment(records, &payment, &identity, expires_at_ms)?;
+    let sequence = insert_payment(records, &payment, &identity, expiry.map(|expiry| expiry.time_ms))?;
+    if expiry.is_some_and(|expiry| expiry.provisional_start.is_some()) {
+        store_expiry(records, sequence, expiry)?;
+    }
     store_request(records, sequence, &request)?;
     Ok(Admission::Accepted(StoredPayment { sequence, payment, result: None }))
 }

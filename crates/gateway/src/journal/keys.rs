@@ -92,6 +92,10 @@ pub(super) enum Table {
     RequestBytes = 52,
     /// By sequence number: the latest time of a pending payment that was accepted without its times.
     Deadlines = 53,
+    /// The settings of the last gateway that let its parser accept more files.
+    ParserPermissions = 54,
+    /// By sequence number: the `ProvisionalStart` of a pending payment's expiry.
+    ProvisionalStarts = 55,
     /// By an encoded `CancelledBatch` of an indexed entry: nothing.
     Cancellations = 60,
     /// The `ForeignDebits`.

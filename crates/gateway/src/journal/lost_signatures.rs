@@ -2,7 +2,6 @@
 //! journal carries a mark, and gives no final refusal that one of them could contradict.
 
 use anyhow::Result;
-use meridel_iso20022::Reason;
 use meridel_types::{DAY_MS, Date, Error, PublicKey};
 
 use super::{
@@ -35,6 +34,11 @@ impl Journal {
     /// key is replaced. The gateway of the replaced journal has stopped by that view, or has another key.
     pub(crate) async fn record_view(&self, view: LedgerView) -> Result<(), Error> {
         self.database.run_operation(move |records| record_view(records, view)).await
+    }
+
+    /// Whether any signature of a replaced journal may still settle.
+    pub(crate) async fn has_lost_signatures(&self) -> Result<bool, Error> {
+        self.database.run_operation(|records| Ok(find_mark(records)?.is_some())).await
     }
 
     /// Removes the mark if an indexed entry has revoked every signature from before this process.
@@ -84,17 +88,17 @@ pub(super) fn may_have_lost_signature(
 }
 
 /// Whether the ledger's rules on times allow a copy to settle. The replaced journal may have had another
-/// `business_time_zone`, so a value date counts in every zone.
+/// `business_time_zone`, so a value date counts in every zone, and a time of day excludes nothing.
 fn may_be_due(payment: &Payment, time_ms: u64) -> bool {
     let Payment { batch, window, .. } = payment;
     let is_value_date = |date: Date| {
         let start_ms = date.get_start_ms();
         (start_ms.saturating_sub(MAX_ZONE_LEAD_MS)..start_ms + DAY_MS + MAX_ZONE_LAG_MS).contains(&time_ms)
     };
-    let is_past_deadline = window.check_time(time_ms).is_err_and(|late| late.reason == Reason::Expired);
-    batch.get_window_ms().contains(&time_ms)
+    // Without a value date, the earliest time can select the batch's date.
+    let has_zone_dependent_date = window.value_date.is_none() && window.get_earliest_ms() > 0;
+    (has_zone_dependent_date || batch.get_window_ms().contains(&time_ms))
         && window.value_date.is_none_or(is_value_date)
-        && !is_past_deadline
 }
 
 /// Whether an entry has taken the payment's id or settled one of its UETRs, or the payment is withdrawn. The

@@ -9,6 +9,7 @@ mod claims;
 mod commit_counter;
 mod copies;
 mod database;
+mod expiries;
 mod foreign_debits;
 mod history;
 mod identification;
@@ -43,6 +44,7 @@ pub(crate) use self::{
     backup::find_backup_time_s,
     cancellations::MissingRecord,
     checks::{Attempt, Delay, Verdict},
+    expiries::Expiry,
     listing::{PageCursor, PaymentKind},
     lost_signatures::LedgerView,
     payments::{PendingPayment, StoredPayment},

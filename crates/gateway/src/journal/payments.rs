@@ -12,7 +12,7 @@ use serde::Deserialize;
 use super::{
     Journal,
     cancellations::has_withdrawal_request,
-    claims::{allocate_sequence, insert_claim, is_pending, remove_claim, update_expiry},
+    claims::{allocate_sequence, insert_claim, is_pending, remove_claim},
     history::{record_entry, record_transaction_ids},
     keys::{Table, get_final_number},
     readings::remove_reading,
@@ -79,16 +79,6 @@ impl Journal {
     ) -> Result<Option<T>, Error> {
         let find = move |records: Records| find_payment(records, &batch_id);
         self.database.run_with_callback(find, |stored| stored.map(callback)).await
-    }
-
-    /// Stores each expiry for the payment with that sequence number.
-    pub(crate) async fn store_expiries(&self, expiries_ms: Vec<(u64, u64)>) -> Result<(), Error> {
-        let store = move |records: Records| {
-            expiries_ms.into_iter().try_for_each(|(sequence, time_ms)| {
-                update_expiry(records, sequence, |_| Some(time_ms)).map(drop)
-            })
-        };
-        self.database.run_operation(store).await
     }
 
     /// Gives a pending payment's amounts back to its token, and returns it as it is stored from now on.

@@ -1,14 +1,16 @@
 //! Keeps the gateway from paying a message as another release has read it.
 //!
-//! A release may correct its parsers, so an upgrade makes every pending payment unverified. That suspends the
-//! payment until this release reads the same payment from its stored request, or from one that is sent again.
+//! A release may correct its parsers, so an upgrade makes every pending payment unverified, as do stricter
+//! settings. That suspends the payment
+//! until this release reads the same payment from its stored request, or from one that is sent again.
 //! See journal/bugs/misread-pending-payment.md.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use meridel_iso20022::ParseOptions;
 use meridel_types::Error;
 
 use super::{
@@ -51,6 +53,24 @@ impl PaymentRequest {
 }
 
 impl Journal {
+    /// Makes every pending payment unverified if `options` no longer accept a kind of file, such as test messages.
+    pub(crate) async fn record_parse_options(&self, options: &ParseOptions) -> Result<(), Error> {
+        let permissions = BTreeSet::from_iter(
+            (options.accepts_test_messages.then(|| "test messages".to_owned()).into_iter())
+                .chain(options.envelope_elements.iter().map(|name| format!("envelope {name}")))
+                .chain(options.ignored_columns.iter().map(|name| format!("column {name}"))),
+        );
+        let record = move |records: Records| {
+            let key = Table::ParserPermissions.build_key(&[]);
+            let stored: BTreeSet<String> = records.find_value(&key)?.unwrap_or_default();
+            if !stored.is_subset(&permissions) {
+                mark_pending_unverified(records)?;
+            }
+            if stored == permissions { Ok(()) } else { records.put_value(&key, &permissions) }
+        };
+        self.database.run_operation(record).await
+    }
+
     /// Returns the sequence numbers of the unverified payments, in the order of their acceptance.
     pub(crate) async fn list_unverified_payments(&self) -> Result<Vec<u64>, Error> {
         let list = |records: Records| {

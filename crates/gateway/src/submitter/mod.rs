@@ -6,6 +6,7 @@ mod withdrawal_key;
 mod withdrawals;
 
 use std::{
+    collections::HashMap,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -27,7 +28,8 @@ use self::{
 };
 use crate::{
     driver::Driver,
-    journal::{PendingPayment, StoredPayment},
+    journal::{Expiry, PendingPayment, StoredPayment},
+    ledger_time::LedgerClock,
     message::Payment,
     monitoring::Monitor,
     result::PaymentResult,
@@ -73,8 +75,12 @@ impl Submitter {
         monitor: Arc<Monitor>,
     ) -> Result<Arc<Self>> {
         let mut queue = Queue::default();
+        let provisional = HashMap::<_, _>::from_iter(driver.journal.list_provisional_expiries().await?);
         for pending in driver.journal.list_pending_payments().await? {
-            let expiry_start = (!pending.has_expiry).then(|| ExpiryStart::new(None));
+            let expiry_start = match provisional.get(&pending.stored.sequence) {
+                Some(&expiry) => Some(ExpiryStart { age_ms: None, ..ExpiryStart::new(Some(expiry)) }),
+                None => (!pending.has_expiry).then(|| ExpiryStart::new(None)),
+            };
             queue.insert_payment(pending, expiry_start, get_unix_ms());
         }
         let submitter = Arc::new(Self {
@@ -140,8 +146,23 @@ impl Submitter {
     }
 
     /// Returns the expiry of a payment that is accepted now, unless no ledger time is known yet.
-    pub fn estimate_expiry_ms(&self, payment: &Payment) -> Option<u64> {
-        Some(payment.compute_expiry_ms(self.reader.get_time().estimate_max_time_ms()?, self.validity_ms))
+    pub fn estimate_expiry(&self, payment: &Payment) -> Option<Expiry> {
+        Some(self.compute_expiry(payment, &self.reader.get_time().get_latest_clock()?, Instant::now(), 0))
+    }
+
+    /// The expiry counts from `age_ms` before `instant`.
+    fn compute_expiry(
+        &self,
+        payment: &Payment,
+        clock: &LedgerClock,
+        instant: Instant,
+        age_ms: u64,
+    ) -> Expiry {
+        let start_ms = clock.convert_instant(instant).saturating_sub(age_ms);
+        Expiry {
+            time_ms: payment.compute_expiry_ms(start_ms, self.validity_ms),
+            provisional_start: clock.find_provisional_start(instant, age_ms),
+        }
     }
 
     /// Ends a payment whose result is in the journal.
@@ -160,22 +181,18 @@ impl Submitter {
 
     /// Returns the progress of a payment, and queues it if it is new. Call it from a callback of the
     /// journal, which orders it with acceptances and results.
-    pub fn track_payment(
-        &self,
-        stored: StoredPayment,
-        expires_at_ms: Option<u64>,
-    ) -> watch::Receiver<Progress> {
+    pub fn track_payment(&self, stored: StoredPayment, expiry: Option<Expiry>) -> watch::Receiver<Progress> {
         if let Some(result) = stored.result {
             return watch::channel(Progress::Finished(result)).1;
         }
         let pending = PendingPayment {
             stored,
-            has_expiry: expires_at_ms.is_some(),
+            has_expiry: expiry.is_some(),
             is_suspended: false,
             has_withdrawal_request: false,
             may_be_signed: false,
         };
-        let expiry_start = Some(ExpiryStart::new(expires_at_ms));
+        let expiry_start = Some(ExpiryStart::new(expiry));
         self.update_queue(|queue| queue.insert_payment(pending, expiry_start, self.estimate_time_ms()))
     }
 

@@ -131,7 +131,7 @@ impl LedgerReader {
         let ledger_key = own.context("the bank is no member")?.member.payment_key.key;
         let view = LedgerView { date: Date::from_unix_ms(time_ms), payment_key: Some(ledger_key) };
         let payment_key = self.update_fence(ledger_key);
-        let clock = self.time.record_read(time_ms, arrival);
+        let clock = self.time.record_read(time_ms, read.membership.get_epoch(), arrival);
         self.has_failed_member_read.store(false, Ordering::Relaxed);
         Ok(LedgerRead { ledger, clock, members, view, payment_key })
     }

@@ -15,8 +15,9 @@ use tokio::{
 use super::{FENCE_CAUSE, Submitter, reader::LedgerRead};
 use crate::{
     driver::is_stale_check,
-    journal::{Attempt, Delay, LedgerView, Verdict},
+    journal::{Attempt, Delay, Expiry, LedgerView, Verdict},
     ledger_time::{LedgerClock, TimeAheadError},
+    message::Payment,
     result::PaymentResult,
     scheduler::{Candidate, ChainConditions, ExpiryStart, Failure, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
 };
@@ -32,7 +33,7 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_HOLD_DELAY: Duration = Duration::from_millis(100);
 /// The interval between checks of a payment behind one of `meridel submit`, which notifies nobody.
 const SUBMIT_POLL_INTERVAL_MS: u64 = 2000;
-const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or an earlier release may have misread its file; \
+const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or an earlier release or configuration may have misread its file; \
     send it again, or withdraw it; if it gets 409, withdraw it and send it under a new id";
 const BARRIER_CAUSE: &str = "an earlier payment of its priority is suspended; GET /v1/held lists it";
 const WITHDRAWAL_CAUSE: &str =
@@ -122,25 +123,44 @@ impl Submitter {
     /// A `clock` that is ahead gives only upper bounds, which the first correct one replaces.
     async fn store_expiries(&self, clock: LedgerClock) -> Result<()> {
         let mut starts = self.lock_queue().list_expiry_starts();
-        starts.retain(|(_, start)| !clock.is_ahead() || start.stored_ms.is_none());
-        let compute = |(Candidate { sequence, payment, .. }, start): &(Candidate, ExpiryStart)| {
-            let time_ms = payment.compute_expiry_ms(clock.convert_instant(start.instant), self.validity_ms);
-            let is_stored =
-                start.stored_ms.is_some_and(|stored_ms| stored_ms.abs_diff(time_ms) <= EXPIRY_TOLERANCE_MS);
-            (!is_stored).then_some((*sequence, time_ms))
-        };
-        let expiries_ms = Vec::from_iter(starts.iter().filter_map(compute));
-        if !expiries_ms.is_empty() {
-            self.driver.journal.store_expiries(expiries_ms.clone()).await?;
+        starts.retain(|(_, start)| !clock.is_ahead() || start.stored.is_none() || start.age_ms.is_none());
+        let expiries = Vec::from_iter(starts.iter_mut().filter_map(|(candidate, start)| {
+            start.stored = Some(self.revise_expiry(&candidate.payment, start, &clock)?);
+            Some((candidate.sequence, start.stored?))
+        }));
+        if !expiries.is_empty() {
+            self.driver.journal.store_expiries(expiries).await?;
         }
         let mut queue = self.lock_queue();
-        match clock.is_ahead() {
-            true => expiries_ms
-                .into_iter()
-                .for_each(|(sequence, time_ms)| queue.record_expiry_estimate(sequence, time_ms)),
-            false => starts.iter().for_each(|(candidate, _)| queue.remove_expiry_start(candidate.sequence)),
+        for (Candidate { sequence, .. }, start) in starts {
+            match clock.is_ahead() {
+                true => queue.record_expiry_estimate(sequence, start),
+                false => queue.remove_expiry_start(sequence),
+            }
         }
         Ok(())
+    }
+
+    /// Returns the expiry to store, unless the stored one stays. Sets the `age_ms` of a start from before the restart.
+    fn revise_expiry(
+        &self,
+        payment: &Payment,
+        start: &mut ExpiryStart,
+        clock: &LedgerClock,
+    ) -> Option<Expiry> {
+        let provisional_start = start.stored.and_then(|stored| stored.provisional_start);
+        start.age_ms = start.age_ms.or_else(|| provisional_start?.find_age_ms(clock, start.instant));
+        let Some(age_ms) = start.age_ms else {
+            return start.stored.map(|stored| Expiry { provisional_start: None, ..stored });
+        };
+        let expiry = self.compute_expiry(payment, clock, start.instant, age_ms);
+        match start.stored {
+            Some(stored) if provisional_start.is_some() => {
+                Some(Expiry { time_ms: expiry.time_ms.min(stored.time_ms), ..expiry })
+            }
+            Some(stored) if stored.time_ms.abs_diff(expiry.time_ms) <= EXPIRY_TOLERANCE_MS => None,
+            _ => Some(expiry),
+        }
     }
 
     /// Returns the ledger time of the round. `recorded_view` saves most rounds a call of the journal.

@@ -19,7 +19,7 @@ use super::{
     withdrawal_key::WithdrawalKey,
 };
 use crate::{
-    cancellation::{Record, RecordSender, list_cancelled_batches},
+    cancellation::{Record, RecordSender},
     journal::{StoredPayment, Verdict, Withdrawal, WithdrawnMessage},
     message::Payment,
     result::{PaymentResult, Refusal},
@@ -118,8 +118,8 @@ impl Submitter {
             Withdrawal::Withdrawn(_) if self.has_unrevoked_signatures(ledger.time_ms).await? => u64::MAX,
             _ => return Ok(()),
         };
-        let cancelled_batches = list_cancelled_batches(&payment.batch, CancelledBatch::from_withdrawal);
-        self.publish_withdrawal(&WithdrawnMessage::new(payment), cancelled_batches, due_ms, ledger.time_ms)
+        let cancelled_batch = CancelledBatch::from_withdrawal(&payment.batch);
+        self.publish_withdrawal(&WithdrawnMessage::new(payment), cancelled_batch, due_ms, ledger.time_ms)
             .await
     }
 
@@ -135,7 +135,7 @@ impl Submitter {
     async fn publish_withdrawal(
         &self,
         message: &WithdrawnMessage,
-        cancelled_batches: Vec<CancelledBatch>,
+        cancelled_batch: CancelledBatch,
         due_ms: u64,
         time_ms: u64,
     ) -> Result<()> {
@@ -155,7 +155,7 @@ impl Submitter {
                 message: encode(message),
                 delegation: None,
             },
-            cancelled_batches,
+            cancelled_batches: vec![cancelled_batch],
             expires_at_ms,
         };
         self.driver.publish_record(record, time_ms, self).await
@@ -226,7 +226,7 @@ impl Submitter {
             let cancelled_batch = message.to_cancelled_batch(self.client.get_bank());
             // Otherwise the date window of every copy has ended.
             if confirmed_ms < cancelled_batch.last_date.get_start_ms() + DUPLICATE_WINDOW_MS {
-                self.publish_withdrawal(&message, vec![cancelled_batch], u64::MAX, ledger.time_ms).await?;
+                self.publish_withdrawal(&message, cancelled_batch, u64::MAX, ledger.time_ms).await?;
             }
             self.driver.journal.mark_published(&message).await?;
         }

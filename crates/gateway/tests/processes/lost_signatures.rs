@@ -80,3 +80,34 @@ fn restored_journal_revokes_lost_signatures_before_it_reports_a_stored_refusal()
     assert_eq!(cluster.start_gateway(0).get_path("/v1/payments/lost").status, 422);
     assert_eq!(cluster.find_refusal_code(lost), Some(ErrorCode::StaleHistoryCheck));
 }
+
+/// The deadline has passed in Berlin, and not in UTC, which was the zone of the replaced journal.
+#[apply(register_test!)]
+fn new_journal_in_another_zone_revokes_lost_signatures_before_it_refuses_a_late_message() {
+    let cluster = Cluster::start_at_noon();
+    let times = format_value_date(0) + "<SttlmTmReq><RjctTm>12:30:00</RjctTm></SttlmTmReq>";
+    let message = add_elements(&build_pacs("pacs.009", "lost", &[(1, 9)]), &times);
+    let lost = build_lost_batch(&cluster);
+    let gateway =
+        cluster.try_start_gateway(0, &format!("{CONFIG}business_time_zone = 'Europe/Berlin'")).unwrap();
+    assert_eq!(gateway.post_xml("", &message).list_codes(), ["TM01"]);
+    assert_eq!(cluster.find_refusal_code(lost), Some(ErrorCode::StaleHistoryCheck));
+}
+
+#[apply(register_test!)]
+fn new_journal_revokes_lost_signatures_before_it_refuses_a_retry_with_other_parameters() {
+    let cluster = Cluster::start_at_noon();
+    let csv = format!("creditor,currency,amount,uetr\nB002ZZT0,EUR,9.00,{}\n", build_uetr(1));
+    let xml = build_pacs("pacs.009", "lost", &[(1, 9)]);
+    for (query, content_type, message) in [
+        (format!("date={}", get_date()), "text/csv", &csv),
+        ("batch_id=lost".into(), "text/csv", &csv),
+        ("batch_id=other".into(), "application/xml", &xml),
+    ] {
+        let (lost, gateway) = (build_lost_batch(&cluster), cluster.start_gateway(0));
+        assert_eq!(gateway.post_payment(&query, content_type, message).status, 422, "{query}");
+        assert_eq!(cluster.find_refusal_code(lost), Some(ErrorCode::StaleHistoryCheck), "{query}");
+        drop(gateway);
+        cluster.delete_journal();
+    }
+}

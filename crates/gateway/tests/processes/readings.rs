@@ -48,6 +48,28 @@ fn payments_that_the_new_release_reads_alike_are_paid_unattended_and_in_order() 
 }
 
 #[apply(register_test!)]
+fn held_test_message_is_suspended_once_test_messages_are_no_longer_accepted() {
+    let mut cluster = Cluster::start_at_noon();
+    let path = cluster.devnet.get_node(0).get_client_config_path();
+    let config = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, format!("accept_test_messages = true\n{config}")).unwrap();
+    let gateway = cluster.start_gateway(0);
+    let service = "<PmtTpInf><SvcLvl><Prtry>TEST</Prtry></SvcLvl></PmtTpInf>";
+    for message in [build_dated("first", 1, 1, 1), add_elements(&build_dated("test", 2, 9, 1), service)] {
+        assert_eq!(gateway.post_xml("", &message).status, 202);
+    }
+    drop(gateway);
+    std::fs::write(&path, config).unwrap();
+    cluster.advance_clock(DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(wait_for_codes(&gateway, "first"), "ACSC");
+    assert_eq!(gateway.get_path("/v1/payments/test?wait_ms=1000").status, 202);
+    assert_suspended(&gateway, &["test"]);
+    assert_eq!(gateway.confirm_withdrawal("test"), 200);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
+}
+
+#[apply(register_test!)]
 fn upgrade_extends_no_expiry() {
     let mut cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);

@@ -440,6 +440,32 @@ fn restart_keeps_the_expiry_of_a_payment_from_while_ledger_time_seemed_ahead() {
     assert_eq!([1, 2].map(|number| wait_for_code(&gateway, number)), ["TM01"; 2]);
 }
 
+/// The first payment is accepted before any read, and the second after one. Both are an hour old at the end.
+#[apply(register_test!)]
+fn restart_while_ledger_time_is_ahead_lengthens_no_expiry() {
+    // The lead ends by a reset while the gateway is stopped, or by waiting after it has started again.
+    for is_reset in [true, false] {
+        let (mut cluster, config) = (Cluster::start_at_noon(), format!("{CONFIG}expires_in_s = 600"));
+        cluster.advance_ledger_time(if is_reset { DAY_S } else { HOUR_S });
+        cluster.devnet.stop_all().unwrap();
+        let mut gateway = cluster.try_start_gateway(0, &config).unwrap();
+        assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(1, "")).status, 202);
+        cluster.start_nodes();
+        gateway.assert_waits_for_ledger_time("m1");
+        assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(2, "")).status, 202);
+        drop(gateway);
+        if is_reset {
+            cluster.advance_clock(HOUR_S);
+            cluster.reset_time(&cluster.start_gateway(1));
+            gateway = cluster.try_start_gateway(0, &config).unwrap();
+        } else {
+            cluster.advance_clock(HOUR_S - 140);
+            gateway = cluster.try_start_gateway(0, &config).unwrap();
+        }
+        assert_eq!([1, 2].map(|number| wait_for_code(&gateway, number)), ["TM01"; 2], "{is_reset}");
+    }
+}
+
 #[apply(register_test!)]
 fn csv_statement_of_a_reopened_day_is_marked_as_a_replacement() {
     let mut cluster = Cluster::start_at_noon();

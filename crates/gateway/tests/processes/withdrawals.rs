@@ -357,7 +357,8 @@ fn conversion_cancels_the_copies_of_withdrawals_of_0_4_0() {
     };
     requested.transfers[0].reference = Some("E&1".into());
     assert_eq!(
-        [confirmed, requested].map(|copy| cluster.find_refusal_code(copy)),
-        [Some(ErrorCode::Cancelled); 2]
+        [Batch { atomic: true, ..confirmed.clone() }, confirmed, requested]
+            .map(|copy| cluster.find_refusal_code(copy)),
+        [Some(ErrorCode::Cancelled); 3]
     );
 }
