@@ -4,9 +4,9 @@
 
 **Cause.** A new or restored journal skips the [revocation](similar-refusal-after-restore.md) if no copy can be due. It read the value date in every zone, but the deadline only in its own.
 
-**Fix.** A deadline no longer excludes a lost signature. A margin would have saved little: an offset does not fix the instant, since the zone selects the day, and without a value date the readings are up to 50 hours apart.
-The batch's date excludes none either if the earliest time may have selected it.
+**Fix.** The parser also reads the times at UTC-12, where every deadline is last. An offset in the file does not fix the instant, since the zone selects the day.
+Without a value date the zone also selects the day of `CreDtTm`, so a time of day then excludes nothing. Nor does the batch's date, if the earliest time may have selected it.
 
-**Cost.** One entry for the first such refusal on a journal's first day, and 503 instead of TM01 if that is in a halt.
+The first version ignored every deadline. A new journal then refused no late file in a halt, and `file_that_submit_refuses_as_late_in_a_halt_leaves_its_id_free` failed.
 
 **Test.** `new_journal_in_another_zone_revokes_lost_signatures_before_it_refuses_a_late_message` failed before the fix.

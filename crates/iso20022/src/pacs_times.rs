@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use jiff::{Span, civil::DateTime, fmt::temporal::Pieces, tz::TimeZone};
+use jiff::{Span, civil::DateTime, fmt::temporal::Pieces, tz::{Offset, TimeZone}};
 use meridel_types::{DAY_MS, Date};
 
 use crate::{
@@ -15,6 +15,7 @@ const DATE_TIME_FORM: &str = "YYYY-MM-DDThh:mm:ss with an optional UTC offset";
 const TIME_FORM: &str = "hh:mm:ss with an optional UTC offset";
 /// UTC offsets span 26 hours, so the dates of one instant differ by at most this many days.
 const MAX_DATE_DIFFERENCE: i64 = 2;
+const WESTERNMOST_OFFSET: Offset = Offset::constant(-12);
 const LAST_DATE: Date = Date(u16::MAX);
 
 fn reject_value(element: Element, text: &str, form: &str) -> Rejection {
@@ -187,8 +188,19 @@ pub(crate) fn build_window(
     group_header: Element,
 ) -> Result<SettlementWindow, Rejection> {
     let mut window = read_window(time_fields, zone, group_header)?;
-    if zone.is_configured() && !window.list_stated_times().is_empty() {
+    if window.list_stated_times().is_empty() {
+        return Ok(window);
+    }
+    if zone.is_configured() {
         window.utc_reading = read_utc_window(time_fields, group_header).map(Box::new);
+    }
+    // Every deadline is last in the westernmost zone, unless the zone also selects the day of `CreDtTm`.
+    let is_time_of_day =
+        |field| matches!(field, TimeField::EarliestTimeOfDay | TimeField::LatestTimeOfDay | TimeField::LatestCentralEuropeanTime);
+    if window.value_date.is_some() || !time_fields.iter().any(|&(field, _)| is_time_of_day(field)) {
+        let west = BusinessTimeZone(TimeZone::fixed(WESTERNMOST_OFFSET));
+        window.latest_in_any_zone_ms =
+            read_window(time_fields, &west, group_header).ok().map(|window| window.get_latest_ms());
     }
     Ok(window)
 }

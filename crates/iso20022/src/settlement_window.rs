@@ -30,6 +30,9 @@ pub struct SettlementWindow {
     /// The window of the same times in UTC, if the file states any and was read in a configured zone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) utc_reading: Option<Box<Self>>,
+    /// The last time at which a reader in any time zone settles it, if its file states times and that is known.
+    #[serde(skip)]
+    pub latest_in_any_zone_ms: Option<u64>,
     /// Whether it stands in for the invalid dates or times of a refused file.
     #[serde(skip)]
     pub is_unreadable: bool,

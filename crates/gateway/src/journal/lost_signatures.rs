@@ -88,7 +88,7 @@ pub(super) fn may_have_lost_signature(
 }
 
 /// Whether the ledger's rules on times allow a copy to settle. The replaced journal may have had another
-/// `business_time_zone`, so a value date counts in every zone, and a time of day excludes nothing.
+/// `business_time_zone`, so a value date and a deadline count in every zone.
 fn may_be_due(payment: &Payment, time_ms: u64) -> bool {
     let Payment { batch, window, .. } = payment;
     let is_value_date = |date: Date| {
@@ -99,6 +99,7 @@ fn may_be_due(payment: &Payment, time_ms: u64) -> bool {
     let has_zone_dependent_date = window.value_date.is_none() && window.get_earliest_ms() > 0;
     (has_zone_dependent_date || batch.get_window_ms().contains(&time_ms))
         && window.value_date.is_none_or(is_value_date)
+        && window.latest_in_any_zone_ms.is_none_or(|latest_ms| time_ms <= latest_ms)
 }
 
 /// Whether an entry has taken the payment's id or settled one of its UETRs, or the payment is withdrawn. The
