@@ -5,7 +5,7 @@
 **Cause.** A new or restored journal skips the [revocation](similar-refusal-after-restore.md) if no copy can be due. It read the value date in every zone, but the deadline only in its own.
 
 **Fix.** The parser also reads the times at UTC-12, where every deadline is last. An offset in the file does not fix the instant, since the zone selects the day.
-Without a value date the zone also selects the day of `CreDtTm`, so a time of day then excludes nothing. Nor does the batch's date, if the earliest time may have selected it.
+Without a value date the zone also selects the day of `CreDtTm`, so it reads them in the zone whose day has just begun then too. The batch's date excludes nothing if the earliest time may have selected it.
 
 The first version ignored every deadline. A new journal then refused no late file in a halt, and `file_that_submit_refuses_as_late_in_a_halt_leaves_its_id_free` failed.
 

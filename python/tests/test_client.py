@@ -203,12 +203,23 @@ def test_no_receipt_means_unknown(ledger, start_node):
     assert raised.value.code == "halted"
 
 
-def test_cancelled_is_final_only_from_more_than_f_voters(ledger, start_node):
-    nodes = [start_node(refuse_with("cancelled")) for _ in range(2)]
+def test_cancelled_is_final_only_from_enough_voters_of_a_fresh_read(ledger, start_node):
+    count = len(ledger.genesis.members) - 2 * ledger.genesis.fault_bound
+    nodes = [start_node(refuse_with("cancelled")) for _ in range(count)]
     with pytest.raises(meridel.UnknownResultError):
-        ledger.build_client(nodes[:1]).submit_batch(ledger.batch)
-    with pytest.raises(meridel.BatchCancelledError, match="never will"):
         ledger.build_client(nodes).submit_batch(ledger.batch)
+
+    def submit_to_nodes(nodes, epochs):
+        client = ledger.build_client(nodes)
+        client.get_status = lambda: types.SimpleNamespace(epoch=epochs.pop(0))
+        client.submit_batch(ledger.batch)
+
+    with pytest.raises(meridel.UnknownResultError):
+        submit_to_nodes(nodes[1:], [0])
+    epochs = [1, 0]
+    with pytest.raises(meridel.BatchCancelledError, match="never will"):
+        submit_to_nodes(nodes, epochs)
+    assert not epochs, "a refusal from before another epoch is repeated"
 
 
 @pytest.mark.parametrize(("month", "expected"), [(1, 60), (7, 120)])

@@ -1,17 +1,22 @@
 //! `meridel freeze` and `unfreeze`: a bank's own motion, proposed, approved and submitted in one step.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use meridel_client::{Client, ClientError, VerifiedRead};
 use meridel_keystore::StoredKey;
-use meridel_types::{
-    Approval, BankId, DEFAULT_VALIDITY_MS, ErrorCode, KeyHandle, Motion, MotionAction, SignedMotion,
-};
+use meridel_types::{Approval, BankId, ErrorCode, KeyHandle, Motion, MotionAction, SignedMotion};
 use serde::Serialize;
 
-use crate::{connect::ClientArguments, failure::SubmitFailure, motion::build_motion, output::Output};
+use crate::{
+    connect::ClientArguments, describe::format_time, failure::SubmitFailure, motion::build_motion,
+    output::Output,
+};
+
+/// A node's clock can be this far ahead of the leader that has set the time of a read.
+const MAX_CLOCK_SKEW_MS: u64 = 130_000;
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
 pub struct FreezeArguments {
@@ -73,37 +78,62 @@ pub async fn change_freeze(arguments: FreezeArguments, should_freeze: bool, outp
     );
     let (position, freeze_position) = match read.controls.is_frozen() == should_freeze {
         true => (None, read.controls.freeze_position),
-        false => submit_own_motion(&client, &read, action, arguments.note, &key).await?,
+        false => {
+            let motion = build_motion(client.get_genesis(), action, arguments.note, 0)?;
+            let timeout = Duration::from_secs(arguments.client.call.timeout_s);
+            submit_own_motion(&client, &read, motion, &key, timeout).await?
+        }
     };
     let report = FreezeReport { bank, is_frozen: should_freeze, freeze_position, position };
     output.print_result(&report, || report.describe())
 }
 
 /// Returns the position of the motion, unless another one has had its effect first, and that of the freeze in force.
+///
+/// A node can withhold a motion, and reverse a later command with it. So it is valid only for `timeout`.
 async fn submit_own_motion(
     client: &Client,
     read: &VerifiedRead,
-    action: MotionAction,
-    note: String,
+    motion: Motion,
     key: &KeyHandle,
+    timeout: Duration,
 ) -> Result<(Option<u64>, Option<u64>)> {
     let (bank, should_freeze) = (client.get_bank(), !read.controls.is_frozen());
-    // Ledger time can be far ahead of this machine's clock.
-    let motion = Motion {
-        expires_at_ms: read.ledger.time_ms + DEFAULT_VALIDITY_MS,
-        ..build_motion(client.get_genesis(), action, note, 0)?
+    let submit_motion = async |expires_at_ms| {
+        let motion = Motion { expires_at_ms, ..motion.clone() };
+        let approvals = vec![Approval { bank, signature: key.try_sign(&motion.compute_digest())? }];
+        anyhow::Ok(client.submit_motion(&SignedMotion { motion, approvals }).await)
     };
-    let approvals = vec![Approval { bank, signature: key.try_sign(&motion.compute_digest())? }];
-    match client.submit_motion(&SignedMotion { motion, approvals }).await {
+    // Ledger time can be far ahead of this machine's clock.
+    let mut expires_at_ms = read.ledger.time_ms + timeout.as_millis() as u64;
+    let mut result = submit_motion(expires_at_ms).await?;
+    if result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::MotionExpired)) {
+        expires_at_ms += MAX_CLOCK_SKEW_MS;
+        result = submit_motion(expires_at_ms).await?;
+    }
+    match result {
         Ok(receipt) => Ok((Some(receipt.position), should_freeze.then_some(receipt.position))),
-        Err(error @ ClientError::Unknown { .. }) => {
-            bail!(SubmitFailure::Unknown(format!("{error}\nRun the command again.")))
-        }
         Err(error) if error.get_code() == Some(ErrorCode::InvalidMotion) => {
             let controls = client.read_state(Some(bank), false).await?.controls;
             ensure!(controls.is_frozen() == should_freeze, error);
             Ok((None, controls.freeze_position))
         }
-        Err(error) => Err(error.into()),
+        Err(error) => {
+            let state = match tokio::time::timeout(timeout, wait_for_expiry(client, expires_at_ms)).await {
+                Ok(()) => "has expired".into(),
+                Err(_) => format!("can take effect until ledger time is {}", format_time(expires_at_ms)),
+            };
+            let advice = format!("The motion {state}. Run the command again.");
+            match error {
+                ClientError::Unknown { .. } => bail!(SubmitFailure::Unknown(format!("{error}\n{advice}"))),
+                _ => Err(error).context(advice),
+            }
+        }
+    }
+}
+
+async fn wait_for_expiry(client: &Client, expires_at_ms: u64) {
+    while !client.get_status().await.is_ok_and(|status| status.ledger_time_ms > expires_at_ms) {
+        tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;
     }
 }

@@ -423,7 +423,10 @@ impl Client {
             .filter(|(bank, other)| other.code == error.code && membership.find_index(*bank).is_some())
             .map(|(bank, _)| bank)
             .collect();
-        let is_confirmed = banks.len() > usize::from(membership.get_fault_bound());
+        let is_confirmed = match error.code {
+            ErrorCode::Cancelled => banks.len() >= membership.get_witness_count(),
+            _ => banks.len() > usize::from(membership.get_fault_bound()),
+        };
         if is_confirmed && !is_transient(error.code) {
             return Err(ClientError::Refused { error: error.clone(), banks });
         }

@@ -1,7 +1,8 @@
 //! Submissions and receipt lookups.
 
 use meridel_types::{
-    BankId, BatchResult, EntryBody, EquivocationProof, Item, Receipt, SignedBatch, SignedMotion,
+    BankId, BatchResult, EntryBody, EquivocationProof, Error, ErrorCode, Item, Receipt, SignedBatch,
+    SignedMotion,
     api::{Request, Response},
 };
 
@@ -20,18 +21,47 @@ impl Client {
     pub async fn submit_batch(&self, batch: &SignedBatch) -> Result<Receipt, ClientError> {
         batch.validate().map_err(ClientError::Invalid)?;
         self.check_chain_id(batch.chain_id)?;
-        let receipt = self
-            .fetch_receipt(Request::Submit(Item::Batch(batch.clone())), |receipt| {
-                matches!(&receipt.entry.body, EntryBody::Batch { batch: ordered, .. }
-                if ordered.get_content_hash() == batch.get_content_hash())
-                    || receipt.entry.is_copy_with_derived_uetrs(batch)
-            })
-            .await?;
+        let is_requested = |receipt: &Receipt| {
+            receipt
+                .entry
+                .as_batch()
+                .is_some_and(|ordered| ordered.get_content_hash() == batch.get_content_hash())
+                || receipt.entry.is_copy_with_derived_uetrs(batch)
+        };
+        let receipt = loop {
+            let epoch = self.inner.verifier.get_newest_epoch();
+            match self.fetch_receipt(Request::Submit(Item::Batch(batch.clone())), is_requested).await {
+                Err(ClientError::Refused { error, banks }) if error.code == ErrorCode::Cancelled => {
+                    Box::pin(self.confirm_cancellation(error, banks, epoch)).await?
+                }
+                result => break result?,
+            }
+        };
         if !receipt.entry.is_ambiguous_conflict() {
             return Ok(receipt);
         }
         // Boxed, to keep the future of the usual call small.
         Ok(Box::pin(self.find_derived_copy(batch)).await?.unwrap_or(receipt))
+    }
+
+    /// Fails with the final refusal if a fresh read shows that `banks`, which refused in `epoch`, are enough of
+    /// the current voters. It succeeds if another epoch has begun, whose voters must be asked.
+    async fn confirm_cancellation(
+        &self,
+        error: Error,
+        banks: Vec<BankId>,
+        epoch: u64,
+    ) -> Result<(), ClientError> {
+        if self.has_failover
+            && let Ok(read) = self.read_state(None, false).await
+        {
+            return match read.membership.get_epoch() == epoch {
+                true => Err(ClientError::Refused { error, banks }),
+                false => Ok(()),
+            };
+        }
+        let failures = banks.into_iter().map(|bank| (bank, NodeFailure::Refusal(error.clone())));
+        Err(ClientError::Unknown { failures: failures.collect() })
     }
 
     /// Returns the receipt of this proof, or of another proof that excluded the offender since.

@@ -68,10 +68,18 @@ pub fn initialize_bank_directory(
     ensure!(!config_path.exists(), "{} already exists and is not overwritten", config_path.display());
     let config = build_node_config(member, genesis_path, template)?;
     let client_config = format_client_config(member.bank, genesis_path)?;
-    generate_token(&directory.join(&config.key_directory).join(OPERATOR_TOKEN_FILE_NAME))?;
-    create_public_file(&directory.join("client.toml"), client_config.as_bytes())?;
-    DiskStore::create(directory.join(&config.data_directory), chain_id, config.bank)?;
-    config.write(&config_path)
+    let token_path = directory.join(&config.key_directory).join(OPERATOR_TOKEN_FILE_NAME);
+    let (client_config_path, mut created_paths) = (directory.join("client.toml"), Vec::new());
+    let mut create_files = || {
+        generate_token(&token_path)?;
+        created_paths.push(&token_path);
+        create_public_file(&client_config_path, client_config.as_bytes())?;
+        created_paths.push(&client_config_path);
+        DiskStore::create(directory.join(&config.data_directory), chain_id, config.bank)?;
+        config.write(&config_path)
+    };
+    // No file is overwritten, so one that stayed would block the next attempt.
+    create_files().inspect_err(|_| created_paths.iter().for_each(|path| _ = std::fs::remove_file(path)))
 }
 
 fn build_node_config(member: &Member, genesis_path: &Path, template: &NodeConfig) -> Result<NodeConfig> {

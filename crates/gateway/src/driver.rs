@@ -33,6 +33,14 @@ const MAX_STALE_CHECK_COUNT: u32 = 3;
 #[error("the ledger is halted")]
 pub struct HaltError(pub Halt);
 
+/// The parser has refused a message whose payment was accepted before, with other options or settings.
+#[derive(Debug, thiserror::Error)]
+#[error("an earlier copy of this payment is pending; this one is not accepted: {rejection}")]
+pub(crate) struct PendingCopyError {
+    pub original: OriginalMessage,
+    rejection: Rejection,
+}
+
 #[derive(Clone)]
 pub struct Driver {
     pub(crate) client: Client,
@@ -341,6 +349,12 @@ impl Driver {
                 },
             };
             let verdict = self.journal.find_earlier_use(message, ledger_time_ms, entries).await?;
+            // The copy that settles is in the index before it stops being open.
+            if let Some(payment) = payable
+                && self.journal.has_open_copy(payment.compute_identity(), ledger_time_ms).await?
+            {
+                bail!(PendingCopyError { original: self.describe_payment(payment), rejection });
+            }
             if let Some(payment) = payable
                 && let Some(receipt) = self.find_paid_copy(payment).await?
             {

@@ -2,7 +2,12 @@
 
 use std::ops::Range;
 
-use jiff::{Span, civil::DateTime, fmt::temporal::Pieces, tz::{Offset, TimeZone}};
+use jiff::{
+    Span,
+    civil::DateTime,
+    fmt::temporal::Pieces,
+    tz::{Offset, TimeZone},
+};
 use meridel_types::{DAY_MS, Date};
 
 use crate::{
@@ -15,7 +20,9 @@ const DATE_TIME_FORM: &str = "YYYY-MM-DDThh:mm:ss with an optional UTC offset";
 const TIME_FORM: &str = "hh:mm:ss with an optional UTC offset";
 /// UTC offsets span 26 hours, so the dates of one instant differ by at most this many days.
 const MAX_DATE_DIFFERENCE: i64 = 2;
-const WESTERNMOST_OFFSET: Offset = Offset::constant(-12);
+const WESTERNMOST_OFFSET_S: i32 = -12 * 3600;
+/// Every UTC offset in use is a multiple of this.
+const OFFSET_STEP_S: i32 = 15 * 60;
 const LAST_DATE: Date = Date(u16::MAX);
 
 fn reject_value(element: Element, text: &str, form: &str) -> Rejection {
@@ -194,15 +201,39 @@ pub(crate) fn build_window(
     if zone.is_configured() {
         window.utc_reading = read_utc_window(time_fields, group_header).map(Box::new);
     }
-    // Every deadline is last in the westernmost zone, unless the zone also selects the day of `CreDtTm`.
-    let is_time_of_day =
-        |field| matches!(field, TimeField::EarliestTimeOfDay | TimeField::LatestTimeOfDay | TimeField::LatestCentralEuropeanTime);
-    if window.value_date.is_some() || !time_fields.iter().any(|&(field, _)| is_time_of_day(field)) {
-        let west = BusinessTimeZone(TimeZone::fixed(WESTERNMOST_OFFSET));
-        window.latest_in_any_zone_ms =
-            read_window(time_fields, &west, group_header).ok().map(|window| window.get_latest_ms());
-    }
+    window.latest_in_any_zone_ms = find_latest_in_any_zone_ms(time_fields, &window, group_header);
     Ok(window)
+}
+
+/// A deadline is last in the westernmost zone. If the day is that of `CreDtTm`, it can also be last in the zone
+/// whose day has only just begun then.
+fn find_latest_in_any_zone_ms(
+    time_fields: &[(TimeField, Element)],
+    window: &SettlementWindow,
+    group_header: Element,
+) -> Option<u64> {
+    use TimeField::*;
+    let read_latest_ms = |offset_s: i32| {
+        let zone = BusinessTimeZone(TimeZone::fixed(Offset::from_seconds(offset_s).ok()?));
+        Some(read_window(time_fields, &zone, group_header).ok()?.get_latest_ms())
+    };
+    let western_ms = read_latest_ms(WESTERNMOST_OFFSET_S)?;
+    let has_field = |fields: &[TimeField]| time_fields.iter().any(|(field, _)| fields.contains(field));
+    if window.value_date.is_some()
+        || !has_field(&[EarliestTimeOfDay, LatestTimeOfDay, LatestCentralEuropeanTime])
+    {
+        return Some(western_ms);
+    }
+    // Beside a date and time, a third zone may be the last.
+    if has_field(&[Latest]) {
+        return None;
+    }
+    let creation = StatedTime::parse(&group_header.get_text("CreDtTm").ok()?, &TimeZone::UTC)?;
+    let time_of_day_s = (creation.get_readings(0).last_ms % DAY_MS / 1000) as i32;
+    let day_start_s = time_of_day_s - time_of_day_s % OFFSET_STEP_S;
+    let offset_s =
+        (-day_start_s - WESTERNMOST_OFFSET_S).rem_euclid(DAY_MS as i32 / 1000) + WESTERNMOST_OFFSET_S;
+    Some(western_ms.max(read_latest_ms(offset_s)?))
 }
 
 /// Returns the window that an earlier release without a configured zone gave to these fields.

@@ -106,6 +106,11 @@ impl Membership {
         self.voters.len() - usize::from(self.fault_bound)
     }
 
+    /// Returns n - 2f, the least number of voters that include an honest one whenever the ledger is safe.
+    pub fn get_witness_count(&self) -> usize {
+        self.get_quorum() - usize::from(self.get_fault_bound())
+    }
+
     pub fn get_chain_id(&self) -> Hash {
         self.chain_id
     }

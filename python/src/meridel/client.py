@@ -423,8 +423,7 @@ class Client:
             return answer
 
         try:
-            call = self._build_call(submit_to_node, self.timeout, self._batch_latency, self._window)
-            answer = self._resolve_conflict(call.run(self._watch_for_halt))
+            answer = self._resolve_conflict(self._run_submission(submit_to_node))
         except BatchCancelledError:
             raise
         except NoAnswerError as error:
@@ -432,6 +431,17 @@ class Client:
             raise UnknownResultError(error.code, message, error.failures) from None
         self._refresh_members_if_stale()
         return answer
+
+    def _run_submission(self, attempt: Callable[[Session], BatchReceipt]) -> BatchReceipt:
+        while True:
+            epoch = self.epoch_chain.get_newest().epoch
+            call = self._build_call(attempt, self.timeout, self._batch_latency, self._window)
+            try:
+                return call.run(self._watch_for_halt)
+            except BatchCancelledError:
+                # Only a fresh read shows that the banks that have refused are still voters.
+                if self.get_status().epoch == epoch:
+                    raise
 
     def _resolve_conflict(self, answer: BatchReceipt) -> BatchReceipt:
         """Keeps a conflict only if verified answers prove that no copy with derived UETRs took the id."""

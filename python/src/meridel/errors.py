@@ -40,7 +40,7 @@ class UnknownResultError(NoAnswerError):
 
 
 class BatchCancelledError(NoAnswerError):
-    """More than f voters confirm that the debtor has cancelled the batch. This copy never settles."""
+    """n - 2f current voters confirm that the debtor has cancelled the batch. This copy never settles."""
 
 
 def require(condition: object, code: str, message: str) -> None:

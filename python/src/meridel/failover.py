@@ -50,6 +50,7 @@ class Call(Generic[T]):
         self._attempt, self._context, self._timeout = attempt, context, timeout
         self._deadline = time.monotonic() + timeout
         self._fault_bound, self._voters = membership.fault_bound, {voter.bank for voter in membership.voters}
+        self._witness_count = membership.witness_count
         self._bank_count = len({node.bank for node in nodes})
         self._latency, self._window = latency, window
         self._permit: Permit | None = None
@@ -110,9 +111,10 @@ class Call(Generic[T]):
         voters = {
             bank for bank in banks & self._voters if not isinstance(self._failures[bank], UnreachableError)
         }
-        if len(voters) <= self._fault_bound and len(banks) < self._bank_count:
+        required_count = self._witness_count if failure.code == "cancelled" else self._fault_bound + 1
+        if len(voters) < required_count and len(banks) < self._bank_count:
             return
-        if failure.code == "cancelled" and len(voters) > self._fault_bound:
+        if failure.code == "cancelled" and self._window and len(voters) >= required_count:
             message = "the debtor has cancelled this batch; this copy has not settled and never will"
             raise BatchCancelledError(failure.code, message, self._failures)
         if failure.code == "overloaded" and self._window:

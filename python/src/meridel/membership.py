@@ -28,6 +28,11 @@ class Membership:
         """n - f, where f never changes with the voters."""
         return len(self.voters) - self.fault_bound
 
+    @property
+    def witness_count(self) -> int:
+        """n - 2f, the least number of voters that include an honest one whenever the ledger is safe."""
+        return self.quorum - self.fault_bound
+
     def compute_hash(self) -> bytes:
         voter_hashes = encode(tuple[Hash, ...], [_hash_voter(voter) for voter in self.voters])
         parts = self.chain_id, encode(U64, self.epoch), encode(U16, self.fault_bound), voter_hashes

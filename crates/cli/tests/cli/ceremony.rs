@@ -169,3 +169,15 @@ fn keys_found_a_chain_only_once_also_if_an_earlier_release_left_no_record() {
     workspace
         .run_text(&format!("init --directory banks/B001ZZT0 --genesis new.json --fingerprint {fingerprint}"));
 }
+
+#[test]
+fn failed_init_can_be_repeated() {
+    let workspace = Workspace::new();
+    let fingerprint = workspace.create_cluster(4).get_genesis().compute_chain_id();
+    workspace.run_json("keys generate --bank B009ZZT0 --directory new --host localhost --base-port 7400");
+    let initialize = format!("init --directory new --genesis genesis.json --fingerprint {fingerprint}");
+    workspace.write_file("new/data", "not a directory");
+    workspace.run_failing(&initialize, "cannot initialise");
+    fs::remove_file(workspace.get_path("new/data")).unwrap();
+    workspace.run_json(&initialize);
+}

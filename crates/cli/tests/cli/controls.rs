@@ -1,5 +1,17 @@
 //! The runbooks for a stolen payment key and for a default.
 
+use std::{
+    io::{self, Read, Write},
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+    thread,
+};
+
+use meridel_types::{
+    ErrorCode, Item, SignedMotion,
+    api::{ClientFrame, Request, STREAM_PREAMBLE},
+    decode, encode,
+};
 use serde_json::{Value, json};
 
 use crate::{
@@ -112,4 +124,60 @@ fn the_retry_of_a_motion_fails_once_a_later_one_has_reversed_it() {
     let suspend = submit_motion(&format!("suspend {bank}"), 4);
     submit_motion(&format!("reinstate {bank}"), 4);
     assert_reversed(&suspend, "not suspended");
+}
+
+/// Returns the address of a relay to the node at `target`, and the motions that it withholds.
+fn start_withholding_relay(target: String) -> (String, mpsc::Receiver<SignedMotion>) {
+    let (listener, (sender, receiver)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let address = listener.local_addr().unwrap().to_string();
+    let forward_requests = move |mut client: TcpStream, mut node: TcpStream| -> io::Result<()> {
+        io::copy(&mut (&client).take(STREAM_PREAMBLE.len() as u64), &mut node)?;
+        loop {
+            let mut length = [0; 4];
+            client.read_exact(&mut length)?;
+            let mut frame = vec![0; u32::from_le_bytes(length) as usize];
+            client.read_exact(&mut frame)?;
+            match decode(&frame).unwrap() {
+                ClientFrame::Request { request: Request::Submit(Item::Motion(motion)), .. } => {
+                    sender.send(*motion).unwrap()
+                }
+                _ => node.write_all(&encode(&frame))?,
+            }
+        }
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(node) = TcpStream::connect(&target) else { return };
+            let [mut sink, mut source] = [&client, &node].map(|stream| stream.try_clone().unwrap());
+            let forward_requests = forward_requests.clone();
+            thread::spawn(move || io::copy(&mut source, &mut sink));
+            thread::spawn(move || forward_requests(client, node));
+        }
+    });
+    (address, receiver)
+}
+
+#[test]
+fn a_withheld_freeze_or_unfreeze_does_not_outlast_its_command() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    let (node, runtime) = (devnet.get_node(0), tokio::runtime::Runtime::new().unwrap());
+    let client = meridel_client::Client::from_config_file(&node.get_client_config_path()).unwrap();
+    let (address, withheld) = start_withholding_relay(node.get_member().addresses.stream.clone());
+    let config = workspace.read_file("banks/B001ZZT0/client.toml");
+    let nodes = format!("[[nodes]]\nbank = 'B001ZZT0'\nstream = '{address}'\n");
+    workspace.write_file("banks/B001ZZT0/relay.toml", config + &nodes);
+    for command in ["freeze", "unfreeze"] {
+        let order = build_order(command, 0, "governance");
+        let failure =
+            workspace.run_failing(&(order.replace("client.toml", "relay.toml") + " --timeout-s 5"), "again");
+        assert_eq!(failure.exit_code, 5);
+        let result = runtime.block_on(client.submit_motion(&withheld.try_iter().last().unwrap()));
+        assert_eq!(
+            result.err().and_then(|error| error.get_code()),
+            Some(ErrorCode::MotionExpired),
+            "{command}"
+        );
+        assert!(workspace.run_json(&order)["position"].is_u64());
+    }
 }

@@ -164,3 +164,44 @@ async fn false_reads_are_refused() {
         );
     }
 }
+
+#[tokio::test]
+async fn only_the_refusals_of_enough_current_voters_make_a_cancellation_final() {
+    // The first banks are excluded, and a new client takes them for voters. Safety allows n - 2f - 1 liars.
+    for (voter_count, admitted_count, excluded_count, refusal_count, expected) in [
+        (6, 0, 2, 2, false),
+        (4, 2, 2, 2, false),
+        (7, 0, 0, 4, false),
+        (7, 0, 0, 5, true),
+        (8, 0, 4, 6, true),
+    ] {
+        let cluster = MockCluster::start(voter_count).await;
+        for index in voter_count..voter_count + admitted_count {
+            let (ledger, secrets) =
+                (&mut cluster.lock_state().ledger, derive_secrets(index, 0, SignatureScheme::Ed25519));
+            ledger
+                .pass_motion(MotionAction::Admit { member: Box::new(testing::build_test_member(&secrets)) });
+            ledger.consortium.secrets.push(secrets);
+        }
+        for index in 0..excluded_count {
+            cluster.lock_state().ledger.pass_motion(MotionAction::Exclude { bank: get_bank(index) });
+        }
+        for index in 0..refusal_count {
+            cluster.set_behavior(index, |ledger, request| {
+                Reply::Respond(match request {
+                    Request::Submit(_) => Response::Error(ErrorCode::Cancelled.with("cancelled")),
+                    _ => ledger.answer_request(request),
+                })
+            });
+        }
+        let (client, batch) = (cluster.build_client(), cluster.sign_batch("rent"));
+        let is_cancelled = client.submit_batch(&batch).await.map_err(|error| error.is_cancelled()).err();
+        assert_eq!(
+            is_cancelled,
+            expected.then_some(true),
+            "{:?}",
+            (voter_count, excluded_count, refusal_count)
+        );
+        assert!(!client.without_failover().submit_batch(&batch).await.unwrap_err().is_cancelled());
+    }
+}

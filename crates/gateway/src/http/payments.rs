@@ -10,7 +10,7 @@ use axum::{
 };
 use meridel_api::web::LimitedBody;
 use meridel_client::Client;
-use meridel_iso20022::{MAX_FILE_BYTES, Reason};
+use meridel_iso20022::{MAX_FILE_BYTES, Reason, Rejection};
 use meridel_types::{Error, ErrorCode, Receipt, ReceiptFile};
 use serde::Deserialize;
 
@@ -25,6 +25,7 @@ use super::{
 use crate::{
     Gateway,
     credentials::Token,
+    driver::PendingCopyError,
     journal::{PaymentRequest, StoredPayment},
     result::PaymentResult,
     scheduler::Progress,
@@ -71,14 +72,22 @@ pub(super) async fn submit_payment(
             report.ignored_columns = ignored_columns;
             report
         }
-        Err(rejection) => {
-            let answer = gateway.driver.answer_rejection(rejection, &*gateway.submitter).await;
-            let (result, report) = answer.map_err(convert_driver_error)?;
-            gateway.monitor.record_invalid_message(&token.name, &report);
-            Report::from_result(&result, report)
-        }
+        Err(rejection) => report_rejection(&gateway, &token, rejection).await?,
     };
     Ok(report.to_response(query.format.unwrap_or(default_format)))
+}
+
+async fn report_rejection(gateway: &Gateway, token: &Token, rejection: Rejection) -> Result<Report, Error> {
+    match gateway.driver.answer_rejection(rejection, &*gateway.submitter).await {
+        Ok((result, report)) => {
+            gateway.monitor.record_invalid_message(&token.name, &report);
+            Ok(Report::from_result(&result, report))
+        }
+        Err(error) => {
+            let (cause, pending) = (error.to_string(), error.downcast::<PendingCopyError>());
+            Ok(Report::from_pending(pending.map_err(convert_driver_error)?.original, cause))
+        }
+    }
 }
 
 pub(super) async fn get_payment(

@@ -11,6 +11,7 @@ use super::{
     history::record_entries,
     known::KnownReader,
     records::Records,
+    restore::is_suspended,
     retention::is_older_than_index,
 };
 use crate::{
@@ -24,6 +25,24 @@ impl Journal {
     /// Returns the position of a copy in the index, and its number of rejected transfers.
     pub(crate) async fn find_ordered_copy(&self, message: Identity) -> Result<Option<(u64, usize)>, Error> {
         let find = move |records: Records| KnownReader::new(records, None).find_ordered_copy(&message);
+        self.database.run_operation(find).await
+    }
+
+    /// Whether `message` is a retry of a payment that can settle without being sent again.
+    pub(crate) async fn has_open_copy(
+        &self,
+        message: Identity,
+        ledger_time_ms: Option<u64>,
+    ) -> Result<bool, Error> {
+        let find = move |records: Records| {
+            let mut reader = KnownReader::new(records, ledger_time_ms);
+            for copy in reader.list_open_copies(&message)? {
+                if !is_suspended(records, copy.sequence)? || reader.may_settle(copy.claim.signed_hash)? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
         self.database.run_operation(find).await
     }
 

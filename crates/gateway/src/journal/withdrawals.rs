@@ -10,7 +10,7 @@ use meridel_types::{BankId, CancellationKey, CancelledBatch, Entry, Error, Hash,
 
 use super::{
     Journal, StoredPayment,
-    cancellations::{CancellationRequest, store_request},
+    cancellations::{CancellationRequest, has_withdrawal_request, store_request},
     claims::{find_signature, remove_revoked_signature},
     keys::{Table, get_final_number},
     known::{KnownReader, is_retry},
@@ -172,8 +172,12 @@ fn withdraw_payment(
     {
         return Ok(Withdrawal::Withdrawn(stored));
     }
-    if stored.result.is_some() || (reader.was_sent(payment)? && !is_revocable(records, &stored, &mut reader)?)
-    {
+    // Nothing is signed after a request, so only an entry can end it, whatever has changed since.
+    let is_too_late = match has_withdrawal_request(records, sequence)? {
+        true => reader.find_ordered_copy(&payment.compute_identity())?.is_some(),
+        false => reader.was_sent(payment)? && !is_revocable(records, &stored, &mut reader)?,
+    };
+    if stored.result.is_some() || is_too_late {
         return Ok(Withdrawal::TooLate(stored));
     }
     store_request(records, sequence, &CancellationRequest::Withdrawal)?;
@@ -307,7 +311,12 @@ mod tests {
     use meridel_types::Date;
 
     use super::*;
-    use crate::{classification::tests::parse_timed_payment, identity::SimilarPolicy};
+    use crate::{
+        classification::tests::parse_timed_payment,
+        identity::SimilarPolicy,
+        journal::{claims::record_signature, payments::insert_payment},
+        message::Origin,
+    };
 
     fn is_covered(withdrawn: &Payment, message: &Payment) -> bool {
         let (connection, cache) = (rusqlite::Connection::open_in_memory().unwrap(), Default::default());
@@ -315,6 +324,24 @@ mod tests {
         records.create_tables().unwrap();
         insert_withdrawal(records, &encode(&WithdrawnMessage::new(withdrawn))).unwrap();
         is_withdrawn(records, &message.compute_identity()).unwrap()
+    }
+
+    /// Without ledger time, the journal cannot tell that the signature of an earlier form has expired.
+    #[test]
+    fn withdrawal_that_is_repeated_before_the_first_read_stays_requested() {
+        let (connection, cache) = (rusqlite::Connection::open_in_memory().unwrap(), Default::default());
+        let records = Records(&connection, &cache);
+        records.create_tables().unwrap();
+        let mut payment = parse_timed_payment("", "UTC", false);
+        let time_ms = payment.window.get_earliest_ms() + 1000;
+        payment.origin = Some(Origin { token: String::new(), accepted_at_ms: time_ms, is_charged: false });
+        record_signature(records, &payment, time_ms - 1, 0).unwrap();
+        insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
+        for ledger_time_ms in [Some(time_ms), None] {
+            let stored = find_payment(records, &payment.batch.batch_id).unwrap().unwrap();
+            let withdrawal = withdraw_payment(records, stored, ledger_time_ms).unwrap();
+            assert!(matches!(withdrawal, Withdrawal::Requested(_)), "{ledger_time_ms:?}");
+        }
     }
 
     #[test]

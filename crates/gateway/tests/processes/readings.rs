@@ -119,6 +119,49 @@ fn convert_refused_file(is_signed: bool) {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11);
 }
 
+/// The payment is signed, so only its suspension allows the withdrawal, and the retry ends that suspension.
+#[apply(register_test!)]
+fn retry_does_not_block_the_requested_withdrawal_of_a_suspended_payment() {
+    let mut cluster = Cluster::start_at_noon();
+    cluster.start_halt();
+    let config = format!("{CONFIG}expires_in_s = {}\nignore_columns = ['note']", 2 * DAY_S);
+    let post_file = |gateway: &Gateway, query| {
+        let query = format!("batch_id=rent&date={}&wait_ms=0{query}", get_date());
+        gateway
+            .post_payment(&query, "text/csv", "creditor,note,currency,amount\nB002ZZT0,x,EUR,9.00\n")
+            .status
+    };
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!(post_file(&gateway, ""), 202);
+    // The late message is checked after the first is signed.
+    assert_eq!(gateway.post_xml("", &build_dated("late", 2, 1, -2)).status, 422);
+    drop(gateway);
+    cluster.advance_clock(60);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.withdraw_payment("rent").status, 503);
+    assert_eq!(post_file(&gateway, "&ignore_columns=note"), 202);
+    cluster.end_halt();
+    assert_eq!(gateway.confirm_withdrawal("rent"), 200);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE);
+}
+
+#[apply(register_test!)]
+fn refused_form_of_a_pending_payment_is_pending() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let text =
+        format!("creditor,note,currency,amount,value_date\nB002ZZT0,x,EUR,9.00,{}\n", get_later_date(1));
+    let post_file = |query: &str, text: &str| {
+        gateway.post_payment(&format!("batch_id=rent&date={}{query}", get_date()), "text/csv", text).status
+    };
+    let statuses = [
+        post_file("&ignore_columns=note", &text),
+        post_file("", &text),
+        post_file("", &text.replace("9.00", "8.00")),
+    ];
+    assert_eq!(statuses, [202, 202, 409]);
+}
+
 #[apply(register_test!)]
 fn payment_to_a_former_alias_owner_is_suspended_by_the_conversion() {
     let mut cluster = Cluster::start_at_noon();

@@ -275,3 +275,28 @@ fn refuses_an_earliest_time_after_the_last_date_of_the_ledger() {
     }
     parse("2149-06-06T00:00:00Z").unwrap();
 }
+
+#[test]
+fn the_latest_time_in_any_zone_is_that_of_the_last_zone() {
+    let offsets = (-14..=12).map(|hours| format!("Etc/GMT{hours:+}"));
+    let zones = Vec::from_iter(offsets.chain(["Asia/Kathmandu".into(), "Asia/Kolkata".into()]));
+    let creation_time = PACS009.split("<CreDtTm>").nth(1).unwrap().split('<').next().unwrap();
+    for creation in ["00:00:00Z", "11:10:00Z", "18:20:00Z", "18:40:00Z", "09:00:00"] {
+        for deadline in ["00:00:00", "09:00:00", "00:00:00Z", "12:00:20Z", "18:25:00Z", "23:00:00-05:00"] {
+            for value_date in ["", VALUE_DATE] {
+                let times = format!("<SttlmTmReq><RjctTm>{deadline}</RjctTm></SttlmTmReq>");
+                let text = insert_elements(value_date, &times)
+                    .replace(creation_time, &format!("2027-01-08T{creation}"));
+                let windows =
+                    Vec::from_iter(zones.iter().map(|zone| parse_in_zone(&text, zone).unwrap().window));
+                let expected_ms = windows.iter().map(|window| window.get_latest_ms()).max();
+                for window in windows {
+                    assert_eq!(
+                        window.latest_in_any_zone_ms, expected_ms,
+                        "{creation} {deadline} {value_date}"
+                    );
+                }
+            }
+        }
+    }
+}
