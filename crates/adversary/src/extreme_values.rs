@@ -335,7 +335,8 @@ impl ExtremeValues {
                     .for_each(|snapshot| self.mutate_fields(&mut [&mut snapshot.first_link_epoch]));
             }
             Message::EntryRequest(request) => {
-                self.mutate_fields(&mut [&mut request.start, &mut request.end, &mut request.size])
+                let fields = [&mut request.start, &mut request.end, &mut request.size];
+                self.mutate_fields(&mut Vec::from_iter(fields.into_iter().chain(&mut request.commit_epoch)))
             }
             Message::EntryResponse(range) => self.mutate_fields(&mut [&mut Arc::make_mut(range).size]),
             Message::RepairRequest(range) | Message::RepairResponse { range, .. } => {

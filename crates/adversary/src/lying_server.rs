@@ -89,6 +89,14 @@ impl LyingServer {
     }
 
     fn falsify_range(&mut self, range: &mut EntryRange, alter: fn(&mut Entry)) {
+        if let Some(commit) = &mut range.newer_commit
+            && self.context.random.random()
+        {
+            return match self.context.random.random() {
+                true => self.forge_certificate(&mut commit.certificate),
+                false => commit.consistency_proof.push(self.context.generate_hash()),
+            };
+        }
         let mut entries = range.entries.decode_entries().unwrap_or_default();
         self.falsify_sequence(&mut entries, |_, entry| alter(entry));
         range.entries = EncodedEntries::from_entries(&entries);

@@ -3,6 +3,7 @@
 mod data_path;
 mod execution;
 mod interface;
+mod jobs;
 mod message;
 mod ordering;
 mod overlay;
@@ -17,11 +18,12 @@ mod timers;
 mod view_change;
 
 pub use data_path::{
-    lanes::{VerificationJob, VerificationResult, compute_checksum, extend_hash},
+    lanes::{compute_checksum, extend_hash},
     staging::compute_batch_hash,
 };
 pub use execution::{ExecutionJob, ExecutionResult};
 pub use interface::*;
+pub use jobs::{VerificationJob, VerificationResult};
 pub use message::*;
 pub use ordering::chain::BranchIndex;
 pub use peers::fragments::FragmentJoiner;

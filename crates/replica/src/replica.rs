@@ -21,6 +21,7 @@ use crate::{
         staging::{MAX_UNSTAGED_BATCH_BYTES, Staging},
     },
     execution::Executor,
+    jobs::JobResult,
     ordering::{chain::Chain, deferred::Deferred, monitor::Monitor},
     peers::{Peers, health::Health},
     persistence::log::LogState,
@@ -225,7 +226,10 @@ impl<S: Store> Replica<S> {
 
     pub fn handle_verified(&mut self, now: Now, result: VerificationResult) {
         self.run_step(now, |replica| {
-            replica.finish_verification(result);
+            match result.0 {
+                JobResult::Lanes(result) => replica.finish_verification(result),
+                JobResult::Range(result) => replica.finish_entry_response(result)?,
+            }
             Ok(())
         });
     }

@@ -176,6 +176,7 @@ impl Synthesizer {
                     start: size.saturating_sub(entry_count.into()),
                     end: size,
                     size,
+                    commit_epoch: Some(progress.epoch),
                 })
             }
             Template::RecoveryRequest { claim } => Message::RecoveryRequest {

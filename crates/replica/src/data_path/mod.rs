@@ -27,15 +27,16 @@ use meridel_types::{BankId, Hash, SignedBatch};
 
 use crate::{
     Acknowledgments, Channel, LaneData, LaneId, LaneStatus, Message, Output, Replica, SizeClass, Status,
-    Store, VerificationResult,
+    Store,
     data_path::{
         carrier::{Carrier, SenderRole},
-        lanes::{Cutter, Lanes, Quorums},
+        lanes::{Cutter, Lanes, Quorums, VerificationResult},
         outbox::Route,
         packets::Packet,
         pulls::Pulls,
         timing::Timing,
     },
+    jobs::Job,
 };
 
 /// Waking another thread costs more than verifying this much.
@@ -129,7 +130,9 @@ impl<S: Store> Replica<S> {
 
     /// A node that is far behind would only collect data that it cannot use.
     fn takes_lane_data(&self) -> bool {
-        self.lanes.is_active() && !self.chain.is_detached() && !self.is_recovering()
+        let is_near =
+            !self.chain.is_detached() || (!self.chain.is_restoring && self.catch_up.rejoin.is_near());
+        self.lanes.is_active() && is_near && !self.is_recovering()
     }
 
     pub(crate) fn compute_spacing_us(&self) -> u64 {
@@ -198,7 +201,7 @@ impl<S: Store> Replica<S> {
             if is_inline {
                 self.finish_verification(job.run())
             } else {
-                self.outputs.push(Output::Verify(job))
+                self.outputs.push(Output::Verify(Job::Lanes(job).into()))
             }
         }
     }

@@ -29,8 +29,9 @@ const MAX_PULLED_BLOCK_COUNT: usize = 32;
 /// For a block above one that is being pulled. On a full link each further request would only add a copy.
 const MAX_EARLY_ATTEMPT_COUNT: u32 = 2;
 /// A source may have committed a block by the time that the request arrives.
-const KEPT_BLOCK_COUNT: usize = 64;
-const KEPT_BYTES: usize = 16 << 20;
+pub(crate) const KEPT_BLOCK_COUNT: usize = 64;
+/// At 100 MB/s these last for a view timeout, after which a requester catches up instead.
+const KEPT_BYTES: usize = 32 << 20;
 /// Over all sources, a voter can pull this many copies of the ledger's traffic.
 const COPY_COUNT: u64 = 4;
 const BURST_BYTES: u64 = 256 << 10;
@@ -151,6 +152,12 @@ impl Pulls {
     /// Returns when the block became known.
     pub fn remove_block(&mut self, key: BlockKey) -> Option<u64> {
         self.missing.remove(&key)?.known_us
+    }
+
+    /// Returns the ranges of the cuts above `height`.
+    pub fn list_ranges_above(&self, height: u64) -> impl Iterator<Item = &LaneRange> {
+        let cuts = self.missing.iter().filter(move |(key, _)| key.0 > height);
+        cuts.flat_map(|(_, block)| &block.cut).flat_map(|(cut, _)| &cut.ranges)
     }
 
     pub fn prune_through(&mut self, committed_height: u64) {

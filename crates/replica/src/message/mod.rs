@@ -197,11 +197,21 @@ pub struct SnapshotRequest {
 }
 
 /// Asks for the entries of `start..end`, proven against the history of `size` entries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EntryRequest {
     pub start: u64,
     pub end: u64,
     pub size: u64,
+    /// Asks also for the newest commit of this epoch, if that is beyond `size`.
+    pub commit_epoch: Option<u64>,
+}
+
+/// A commit whose history extends that of an [`EntryRange`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NewerCommit {
+    pub certificate: Arc<Certificate>,
+    /// Links the history of the range's `size` entries to the certified one.
+    pub consistency_proof: Vec<Hash>,
 }
 
 /// Consecutive entries of any epochs, proven against a root that the receiver has verified.
@@ -214,6 +224,7 @@ pub struct EntryRange {
     /// Links the history up to the last entry to the history of `size` entries.
     pub consistency_proof: Vec<Hash>,
     pub size: u64,
+    pub newer_commit: Option<NewerCommit>,
 }
 
 /// The root of the first `size` entries of a certified history.

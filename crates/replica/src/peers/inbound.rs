@@ -90,8 +90,9 @@ impl<S: Store> Replica<S> {
     }
 
     fn read_message(&mut self, sender: BankId, message: Message) -> Fallible {
-        let sync_bytes = matches!(message, Message::SyncResponse(_) | Message::EntryResponse(_))
-            .then(|| (message.compute_encoded_length(), self.get_progress(), self.fetcher.target.is_some()));
+        let sync_bytes = matches!(message, Message::SyncResponse(_) | Message::EntryResponse(_)).then(|| {
+            (message.compute_encoded_length(), self.get_progress(), self.fetcher.get_target().is_some())
+        });
         if self.dispatch_message(sender, &message)? == Disposition::Deferred {
             self.deferred.push_message(sender, DeferredMessage::new(message, self.now.monotonic_us));
             self.schedule_tick();
@@ -183,9 +184,10 @@ impl<S: Store> Replica<S> {
     /// Runs once the messages of a turn have earned their refunds.
     pub(crate) fn throttle_indebted_peers(&mut self) {
         for (bank, channel) in std::mem::take(&mut self.peers.indebted) {
+            let Some(peer) = self.peers.by_bank.get_mut(&bank) else { continue };
+            peer.waste[channel as usize].spend_credit(self.now.monotonic_us);
             // The peer's view may have begun during the turn.
             if bank != self.view.leader
-                && let Some(peer) = self.peers.by_bank.get_mut(&bank)
                 && let Some(excess_us) = peer.waste[channel as usize].find_excess_us()
             {
                 let duration_us = excess_us.max(MIN_THROTTLE_US);
@@ -202,6 +204,23 @@ impl<S: Store> Replica<S> {
         for channel in [Channel::Control, Channel::Payload] {
             if std::mem::take(&mut peer.throttled_until_us[channel as usize]) > self.now.monotonic_us {
                 self.outputs.push(Output::Throttle { bank: self.view.leader, channel, duration_us: 0 });
+            }
+        }
+    }
+
+    /// Runs when a catch-up skips blocks of about `skipped_bytes`, which the voters have also sent as lane data.
+    pub(crate) fn credit_skipped_traffic(&mut self, skipped_bytes: u64) {
+        let now_us = self.now.monotonic_us;
+        for &bank in &self.epoch.other_voters {
+            let Some(peer) = self.peers.by_bank.get_mut(&bank) else { continue };
+            for channel in [Channel::Control, Channel::Payload] {
+                let (waste, until_us) =
+                    (&mut peer.waste[channel as usize], &mut peer.throttled_until_us[channel as usize]);
+                waste.grant_credit(skipped_bytes, now_us);
+                if now_us < *until_us && waste.find_excess_us().is_none() {
+                    *until_us = 0;
+                    self.outputs.push(Output::Throttle { bank, channel, duration_us: 0 });
+                }
             }
         }
     }

@@ -15,6 +15,9 @@ const BURST_BYTES: u64 = 1 << 20;
 /// have an allowance of their own: two of the largest batches, regained within about a minute.
 const INTERRUPTED_BURST_BYTES: u64 = 4 << 20;
 const US_PER_INTERRUPTED_BYTE: u64 = 16;
+/// The limits of the credit for traffic that this node has skipped. They cover what a voter has in flight.
+const MAX_CREDIT_BYTES: u64 = 32 << 20;
+const CREDIT_LIFETIME_US: u64 = 2_000_000;
 
 /// The unrefunded bytes of one peer on one channel.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,6 +31,9 @@ pub(crate) struct Waste {
     /// The discounts on the blocks of that view, after it had ended.
     late_discount_bytes: usize,
     interruptions: RateLimit,
+    /// Pays for debts until `credit_expiry_us`.
+    credit_bytes: u64,
+    credit_expiry_us: u64,
 }
 
 impl Waste {
@@ -37,6 +43,22 @@ impl Waste {
         let allowance_bytes = elapsed_ms * BYTES_PER_MS
             + earned_bytes.saturating_sub(std::mem::replace(&mut self.earned_bytes, earned_bytes));
         self.byte_count = self.byte_count.saturating_sub(allowance_bytes) + byte_count as u64;
+    }
+
+    /// A node that has fallen behind drops what correct voters have sent, so `skipped_bytes` of the ledger's
+    /// traffic pay for their debts.
+    pub fn grant_credit(&mut self, skipped_bytes: u64, now_us: u64) {
+        let earlier_bytes = if now_us < self.credit_expiry_us { self.credit_bytes } else { 0 };
+        self.credit_bytes = MAX_CREDIT_BYTES.min(earlier_bytes.saturating_add(skipped_bytes));
+        self.credit_expiry_us = now_us + CREDIT_LIFETIME_US;
+        self.spend_credit(now_us);
+    }
+
+    /// Runs after the refunds of a turn, so that useful messages take no credit.
+    pub fn spend_credit(&mut self, now_us: u64) {
+        let paid_bytes =
+            if now_us < self.credit_expiry_us { self.credit_bytes.min(self.byte_count) } else { 0 };
+        (self.credit_bytes, self.byte_count) = (self.credit_bytes - paid_bytes, self.byte_count - paid_bytes);
     }
 
     pub fn get_byte_count(&self) -> u64 {
@@ -101,6 +123,23 @@ mod tests {
             waste.refund_bytes(refund_bytes);
             waste.charge_bytes(0, earned_bytes, now_us);
             assert_eq!(waste.find_excess_us(), expected_us, "{refund_bytes} {earned_bytes} {now_us}");
+        }
+    }
+
+    #[test]
+    fn skipped_traffic_pays_for_a_bounded_debt_and_expires() {
+        // The skipped bytes at time 0, the time and the size of a charge, and whether that leaves an excess.
+        for (skipped_bytes, now_us, byte_count, expected) in [
+            (2 * BURST_BYTES, 0, 3 * BURST - 1, false),
+            (2 * BURST_BYTES, 0, 3 * BURST + 1, true),
+            (2 * BURST_BYTES, CREDIT_LIFETIME_US, BURST + 1, true),
+            (u64::MAX, 0, MAX_CREDIT_BYTES as usize + BURST + 1, true),
+        ] {
+            let mut waste = Waste::default();
+            waste.grant_credit(skipped_bytes, 0);
+            waste.charge_bytes(byte_count, 0, now_us);
+            waste.spend_credit(now_us);
+            assert_eq!(waste.find_excess_us().is_some(), expected, "{skipped_bytes} {now_us} {byte_count}");
         }
     }
 

@@ -1,7 +1,7 @@
 //! Entries as they are stored and hashed, so that a download passes through servers undecoded.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{Entry, Error, decode, encode};
+use meridel_types::{Entry, Error, Hash, TableKeyHasher, decode, encode, merkle::hash_leaf};
 
 /// The encodings of consecutive entries. Those from a peer are arbitrary bytes until they are proven.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,6 +44,50 @@ impl EncodedEntries {
 
     pub fn decode_entries(&self) -> Result<Vec<Entry>, Error> {
         self.iter().map(decode).collect()
+    }
+
+    pub(crate) fn compute_leaf_hashes(&self) -> Vec<Hash> {
+        self.iter().map(hash_leaf).collect()
+    }
+}
+
+/// Proven entries, with all that can be derived from them without a ledger.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct DecodedEntries {
+    pub encoded: EncodedEntries,
+    pub entries: Vec<Entry>,
+    pub leaf_hashes: Vec<Hash>,
+}
+
+impl DecodedEntries {
+    /// `leaf_hashes` must be those of `encoded`. With `key_hasher`, each batch caches its table keys.
+    pub fn new(
+        encoded: EncodedEntries,
+        leaf_hashes: Vec<Hash>,
+        key_hasher: Option<TableKeyHasher>,
+    ) -> Result<Self, Error> {
+        let entries = encoded.decode_entries()?;
+        if let Some(hasher) = key_hasher {
+            entries.iter().filter_map(Entry::as_batch).for_each(|batch| _ = batch.get_table_keys(&hasher));
+        }
+        Ok(Self { encoded, entries, leaf_hashes })
+    }
+
+    pub fn from_encoded(encoded: EncodedEntries) -> Result<Self, Error> {
+        let leaf_hashes = encoded.compute_leaf_hashes();
+        Self::new(encoded, leaf_hashes, None)
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn skip_first(&mut self, count: usize) {
+        if count > 0 {
+            self.encoded = self.encoded.iter().skip(count).collect();
+            self.entries.drain(..count.min(self.entries.len()));
+            self.leaf_hashes.drain(..count.min(self.leaf_hashes.len()));
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{
     RequestId, Store, SyncId,
     execution::{check_certified_state, execute_block},
     ordering::chain::{Chain, compute_block_key},
-    persistence::store::ignore_missing_data,
+    persistence::{encoded_entries::DecodedEntries, store::ignore_missing_data},
     state::{EpochState, ViewState},
     sync::state_sync::SnapshotRecord,
 };
@@ -54,6 +54,8 @@ pub(crate) enum Record {
     Proof(VotingKey, Box<EquivocationProof>),
     /// Only in a checkpoint whose epoch has no commit: the proof of its members by the previous epoch.
     MemberProof(Box<MemberProof>),
+    /// A newer root of a detached chain.
+    Root(Arc<Certificate>),
 }
 
 impl Record {
@@ -61,7 +63,9 @@ impl Record {
     fn find_epoch(&self) -> Option<u64> {
         match self {
             Self::Block(proposal) => Some(proposal.header.epoch),
-            Self::Highest(certificate) | Self::Commit(certificate) => Some(certificate.header.epoch),
+            Self::Highest(certificate) | Self::Commit(certificate) | Self::Root(certificate) => {
+                Some(certificate.header.epoch)
+            }
             Self::Page(page) => Some(page.certificate.header.epoch),
             _ => None,
         }
@@ -153,6 +157,7 @@ impl Recovered {
                     let gap_end = snapshot.gap_end.map_or(stored_size, |frontier| frontier.get_size());
                     gap_entry_count += gap_end.saturating_sub(std::mem::replace(&mut stored_size, gap_end));
                 }
+                Record::Root(certificate) => committed_size = certificate.header.ledger.size,
                 Record::Entries(entries) => stored_size += entries.len() as u64,
                 Record::DataLoss(id) => has_mark = id.is_some(),
                 Record::LossAccepted(is_accepted) => is_loss_accepted = is_accepted,
@@ -439,8 +444,8 @@ impl<S: Store> Replica<S> {
             Record::LossAccepted(is_accepted) => self.set_loss_accepted(is_accepted)?,
             Record::Links(links) => self.state_sync.keep_logged_links(links),
             Record::Snapshot(snapshot) => self.install_snapshot(*snapshot)?,
-            Record::Entries(entries) if self.chain.is_restoring => self.restore_entries(&entries)?,
-            Record::Entries(entries) => self.apply_certified_entries(&entries.decode_entries()?)?,
+            Record::Entries(entries) => self.store_newer_entries(DecodedEntries::from_encoded(entries)?)?,
+            Record::Root(certificate) => self.move_detached_root(Verified::assume_verified(certificate))?,
             Record::TableRestored => {}
             Record::MemberProof(proof) => self.recovery.closing_member_proof = Some(*proof),
             Record::Proof(key, proof) => self.restore_logged_proof(key, *proof),

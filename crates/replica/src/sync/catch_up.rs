@@ -2,14 +2,18 @@
 //! so one that lies or stalls costs a bounded time.
 
 use meridel_ledger::ExecutedBlock;
-use meridel_types::{BankId, Certificate, Entry, HistoryPage, StatementKind, Verified};
+use meridel_types::{BankId, Certificate, HistoryPage, StatementKind, Verified};
 
 use crate::{
-    Fallible, Message, Replica, SnapshotRequest, Store, SyncRequest, SyncResponse,
+    Fallible, Message, Progress, Replica, SnapshotRequest, Store, SyncRequest, SyncResponse,
+    data_path::pulls::KEPT_BLOCK_COUNT,
     execution::execute_certified_entries,
     ordering::chain::compute_block_key,
-    persistence::log::Record,
-    sync::{continuity::is_continued_by_page, hedge_delay::HedgeDelay},
+    persistence::{encoded_entries::DecodedEntries, log::Record},
+    sync::{
+        continuity::is_continued_by_page, fetcher::MAX_ENTRIES_PER_REQUEST, hedge_delay::HedgeDelay,
+        lag::Lag, rejoin::Rejoin,
+    },
 };
 
 const MIN_BACKOFF_US: u64 = 50_000;
@@ -27,7 +31,10 @@ pub(crate) struct CatchUp {
     is_active: bool,
     /// A peer has claimed a block or a certificate that this node lacks.
     pub is_behind: bool,
-    pub lag: crate::sync::lag::Lag,
+    pub lag: Lag,
+    pub rejoin: Rejoin,
+    /// Paces the requests for the history's gap.
+    pub next_gap_request_us: u64,
 }
 
 impl<S: Store> Replica<S> {
@@ -40,9 +47,8 @@ impl<S: Store> Replica<S> {
     /// so that the silence of another means nothing.
     pub(crate) fn is_response_arriving(&self) -> bool {
         let peers = self.peers.by_bank.iter();
-        let mut asked = peers.filter(|(bank, peer)| {
-            peer.sync_request_id.is_some() || self.fetcher.find_request(**bank).is_some()
-        });
+        let mut asked =
+            peers.filter(|(bank, peer)| peer.sync_request_id.is_some() || self.fetcher.is_awaiting(**bank));
         asked.any(|(bank, _)| self.is_receiving_from(*bank) && self.is_verified_voter(*bank))
     }
 
@@ -108,7 +114,14 @@ impl<S: Store> Replica<S> {
         let is_urgent = std::mem::take(&mut self.catch_up.is_active) || self.is_recovering();
         // A page would skip the blocks that are being pulled, and can leave this node detached.
         let is_pulling = self.pulls.is_pulling(own.highest_rank.height + 1);
+        let is_beyond_pulls = |progress: &Progress| {
+            progress.epoch == own.epoch
+                && progress.committed_rank.height > own.highest_rank.height + KEPT_BLOCK_COUNT as u64
+        };
+        let is_far = self.has_lanes()
+            && self.count_voters(is_beyond_pulls) > self.epoch.membership.get_fault_bound().into();
         let delay_us = match (is_pulling, is_urgent) {
+            _ if is_far => 0,
             (true, _) => timeout_us,
             (false, true) => 0,
             // Blocks that carry their payload take longer on the links that have caused a backoff.
@@ -317,6 +330,10 @@ impl<S: Store> Replica<S> {
         self.detect_data_loss(Some(&certificate))?;
         self.append_record(&Record::Page(Box::new(page.clone())))?;
         self.count_event("synced_pages");
+        let page_bytes: usize = executed.entries.iter().map(|executed| executed.encoded.len()).sum();
+        let entry_bytes = page_bytes.checked_div(executed.entries.len()).unwrap_or(0) as u64;
+        let skipped_count = header.ledger.size.saturating_sub(self.chain.root.get_ledger().size);
+        self.credit_skipped_traffic(skipped_count.saturating_mul(entry_bytes));
         self.store_page(certificate, executed).map(Ok)
     }
 
@@ -336,25 +353,75 @@ impl<S: Store> Replica<S> {
         certificate: Verified<Certificate>,
         executed: ExecutedBlock,
     ) -> Fallible {
+        let was_detached = self.chain.is_detached();
         if self.is_new_certificate(StatementKind::Commit, certificate.header.get_rank()) {
-            self.inform_signer(&certificate);
-            self.publish_conflicting_proposal(&certificate.header);
-            self.chain.move_root(certificate);
+            self.move_root_past_blocks(certificate);
         }
-        self.store_certified_entries(executed)
+        self.store_certified_entries(executed)?;
+        if self.chain.is_detached() {
+            self.review_rejoin(was_detached);
+        }
+        Ok(())
     }
 
-    /// Executes and stores the next `entries`, which must be verified to be in the history of the root.
-    pub(crate) fn apply_certified_entries(&mut self, entries: &[Entry]) -> Fallible {
+    /// Moves the root to a block that is not held.
+    fn move_root_past_blocks(&mut self, certificate: Verified<Certificate>) {
+        self.inform_signer(&certificate);
+        self.publish_conflicting_proposal(&certificate.header);
+        self.chain.move_root(certificate);
+    }
+
+    /// `certificate` must be proven to extend the history of the root.
+    pub(crate) fn move_detached_root(&mut self, certificate: Verified<Certificate>) -> Fallible {
+        self.move_root_past_blocks(certificate.clone());
+        self.finish_commit(&certificate)?;
+        self.release_skipped_lane_data();
+        self.review_rejoin(true);
+        Ok(())
+    }
+
+    /// Runs when the root has moved beyond the ledger.
+    fn review_rejoin(&mut self, was_detached: bool) {
+        let missing_count = self.chain.root.get_ledger().size - self.chain.ledger.get_size();
+        let (rejoin, distance_us) = (&mut self.catch_up.rejoin, self.peers.distance_us);
+        let was_near = rejoin.is_near();
+        if was_detached {
+            rejoin.record_root(missing_count, distance_us, self.now.monotonic_us);
+        } else {
+            rejoin.start_replay(missing_count, distance_us, self.now.monotonic_us);
+        }
+        // Only a voter that has claimed the new root is asked, and it sends votes only to a node that is near.
+        let needs_pings = if was_detached {
+            rejoin.is_near() && !was_near
+        } else {
+            missing_count > MAX_ENTRIES_PER_REQUEST
+        };
+        if needs_pings && self.has_lanes() && !self.log.is_replaying {
+            self.epoch.other_voters.clone().into_iter().for_each(|bank| self.send_ping(bank));
+        }
+    }
+
+    /// Runs after a commit whose blocks this node has not rebuilt.
+    fn release_skipped_lane_data(&mut self) {
+        let root_height = self.chain.root.get_rank().height;
+        self.lanes.record_skipped_blocks(self.pulls.list_ranges_above(root_height));
+    }
+
+    /// Stores the next `entries` of a detached chain, which must be verified to be in the history of the root.
+    pub(crate) fn store_newer_entries(&mut self, entries: DecodedEntries) -> Fallible {
+        if self.chain.is_restoring {
+            return self.restore_entries(entries);
+        }
         let certified = self.chain.root.get_ledger();
-        let executed = execute_certified_entries(&self.chain.ledger, &self.store, entries, certified)?;
+        let executed =
+            execute_certified_entries(&self.chain.ledger, &self.store, &entries.entries, certified)?;
         self.store_certified_entries(executed)
     }
 
     fn store_certified_entries(&mut self, executed: ExecutedBlock) -> Fallible {
         self.chain.ledger = executed.ledger;
         self.append_entries(&executed.entries)?;
-        self.lanes.record_unknown_commit();
+        self.release_skipped_lane_data();
         // This node's read markers may have been in the blocks that it never saw.
         if !self.is_leader() && !self.chain.is_detached() {
             self.inline_work.mark_unsent();

@@ -8,6 +8,8 @@ pub(crate) mod fetcher;
 pub(crate) mod hedge_delay;
 pub(crate) mod lag;
 pub(crate) mod page_repair;
+pub(crate) mod range_job;
 pub(crate) mod recovery;
+pub(crate) mod rejoin;
 pub(crate) mod serving;
 pub(crate) mod state_sync;

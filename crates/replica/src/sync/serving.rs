@@ -15,10 +15,15 @@ use crate::{
     ordering::chain::get_block_key,
     persistence::store::ignore_missing_data,
     queries::{reads::MAX_AWAITED_MARKER_COUNT, requests::PAGE_BYTES},
+    sync::fetcher::MAX_REQUESTS_PER_PEER,
 };
 
 const PAUSE_PER_RESPONSE_US: u64 = 200;
-const BYTES_PER_US: u64 = 40;
+/// All other voters together serve at least this rate, which must exceed the ledger's.
+const TOTAL_BYTES_PER_US: u64 = 600;
+const MIN_BYTES_PER_US: u64 = 40;
+/// A late poll loses no time up to this much.
+const BURST_US: u64 = 2_000;
 /// A few bytes can take long to read, so the next response also waits for this many times the reading.
 const READ_TIME_FACTOR: u64 = 5;
 /// A longer read is a stall of the process.
@@ -34,7 +39,8 @@ const MAX_REPAIR_BYTES: u32 = 64 << 10;
 #[derive(Debug)]
 enum PeerRequest {
     Sync(SyncRequest),
-    Entries(EntryRequest),
+    /// Never empty, and answered in order.
+    Entries(VecDeque<EntryRequest>),
     Repair(StoredRange),
 }
 
@@ -43,7 +49,7 @@ type Flow = Option<BankId>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Serving {
-    /// The newest request of each peer and kind.
+    /// At most one of each peer and kind.
     requests: VecDeque<(BankId, PeerRequest)>,
     next_response_us: u64,
     /// Start-time fair queueing: the service up to the end of each flow's last response, and up to
@@ -67,7 +73,18 @@ impl Serving {
     }
 
     pub fn enqueue_entry_request(&mut self, sender: BankId, request: EntryRequest) {
-        self.replace_request(sender, PeerRequest::Entries(request));
+        let queue = self.requests.iter_mut().find_map(|(bank, queued)| match queued {
+            PeerRequest::Entries(queue) if *bank == sender => Some(queue),
+            _ => None,
+        });
+        let Some(queue) = queue else {
+            return self.requests.push_back((sender, PeerRequest::Entries([request].into())));
+        };
+        queue.retain(|earlier| earlier.start != request.start);
+        if queue.len() == MAX_REQUESTS_PER_PEER {
+            queue.pop_front();
+        }
+        queue.push_back(request);
     }
 
     pub fn enqueue_repair_request(&mut self, sender: BankId, range: StoredRange) {
@@ -118,8 +135,13 @@ impl<S: Store> Replica<S> {
         if self.serving.requests.is_empty() || now_us < self.serving.next_response_us {
             return Ok((!self.serving.requests.is_empty()).then_some(self.serving.next_response_us));
         }
-        let Some((index, flow)) = self.select_request() else { return Ok(Some(now_us + RETRY_INTERVAL_US)) };
-        let (bank, request) = self.serving.requests.remove(index).expect("the index is that of a request");
+        let Some((index, flow)) = self.select_request() else {
+            return Ok(Some(
+                self.bulk.find_deadline_us().unwrap_or(u64::MAX).min(now_us + RETRY_INTERVAL_US),
+            ));
+        };
+        let (bank, mut request) =
+            self.serving.requests.remove(index).expect("the index is that of a request");
         let earlier_read_us = self.store.get_read_time_us();
         let earlier_timeout_count = self.store.count_archive_timeouts();
         let message = match request {
@@ -127,20 +149,23 @@ impl<S: Store> Replica<S> {
                 self.record_progress(bank, request.progress);
                 Message::SyncResponse(Arc::new(self.build_sync_response(request)?))
             }
-            PeerRequest::Entries(request) => {
-                Message::EntryResponse(Arc::new(self.build_entry_range(request, PAGE_BYTES)?))
+            PeerRequest::Entries(ref queue) => {
+                Message::EntryResponse(Arc::new(self.build_entry_range(queue[0], PAGE_BYTES)?))
             }
             PeerRequest::Repair(range) => {
                 Message::RepairResponse { range, bytes: self.store.read_stored_bytes(range)?.into() }
             }
         };
         let byte_count = message.compute_encoded_length() as u64;
-        let pause_us = PAUSE_PER_RESPONSE_US + byte_count / BYTES_PER_US;
+        let server_count = self.epoch.other_voters.len().max(1) as u64;
+        let pause_us =
+            PAUSE_PER_RESPONSE_US + byte_count / MIN_BYTES_PER_US.max(TOTAL_BYTES_PER_US / server_count);
         self.serving.start_tag = self.serving.get_start_tag(flow);
         let read_us = MAX_READ_TIME_US.min(self.store.get_read_time_us() - earlier_read_us);
         let cost_us = pause_us.max(READ_TIME_FACTOR * read_us);
         self.serving.finish_tags.insert(flow, self.serving.start_tag + cost_us);
-        self.serving.next_response_us = now_us + cost_us;
+        self.serving.next_response_us =
+            self.serving.next_response_us.max(now_us.saturating_sub(BURST_US)) + cost_us;
         if flow.is_none() {
             let drained_us =
                 self.serving.observer_drained_us.max(now_us) + byte_count / OBSERVER_BYTES_PER_US;
@@ -149,6 +174,12 @@ impl<S: Store> Replica<S> {
         }
         if self.store.count_archive_timeouts() == earlier_timeout_count {
             self.bulk.enqueue_message(bank, message);
+            if let PeerRequest::Entries(queue) = &mut request
+                && queue.len() > 1
+            {
+                queue.pop_front();
+                self.serving.requests.push_back((bank, request));
+            }
         } else {
             // After an empty response the peer would ask another node, whose archive would start anew.
             self.serving.requests.push_back((bank, request));

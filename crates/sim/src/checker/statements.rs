@@ -228,7 +228,13 @@ impl Checker {
                 return Ok(Some(Trigger::SyncResponse));
             }
             Message::TimeoutCertificate(timeouts) => self.observe_timeout_certificate(timeouts)?,
-            Message::EntryResponse(_) => return Ok(Some(Trigger::SyncResponse)),
+            Message::EntryResponse(range) => {
+                range
+                    .newer_commit
+                    .iter()
+                    .try_for_each(|commit| self.observe_certificate(&commit.certificate))?;
+                return Ok(Some(Trigger::SyncResponse));
+            }
             Message::Aggregate(_)
             | Message::Complaint { .. }
             | Message::HandoverRequest { .. }

@@ -77,7 +77,7 @@ impl Interceptor for Attacker {
             };
             for peer in peers.iter().filter(|peer| peer.is_voter) {
                 let messages = [
-                    Message::EntryRequest(EntryRequest { start: 0, end: size, size }),
+                    Message::EntryRequest(EntryRequest { start: 0, end: size, size, commit_epoch: None }),
                     Message::SyncRequest(sync.clone()),
                 ];
                 routed.extend(messages.map(|message| Routed::Outgoing { recipient: peer.bank, message }));

@@ -56,6 +56,8 @@ pub(super) struct Lane {
     ordered_end: u64,
     /// No block that this node has yet to rebuild needs the bytes up to here.
     used_end: u64,
+    /// A block that this node has skipped may have used the bytes up to here.
+    skipped_end: u64,
 }
 
 impl Lane {
@@ -72,6 +74,7 @@ impl Lane {
             committed: start..start,
             ordered_end: start,
             used_end: start,
+            skipped_end: start,
         }
     }
 
@@ -122,14 +125,18 @@ impl Lane {
                 .any(|record| record.batch.get_content_hash() == batch.get_content_hash())
     }
 
+    fn get_unused_start(&self) -> u64 {
+        self.start.max(self.used_end).max(self.skipped_end)
+    }
+
     /// Returns the held bytes that no block has used.
     pub fn count_unused_bytes(&self) -> u64 {
-        self.received_end.saturating_sub(self.used_end.max(self.start))
+        self.received_end.saturating_sub(self.get_unused_start())
     }
 
     /// Returns true if a complete batch is held that no block has used.
     pub fn has_unused_batch(&self, max_batch_bytes: usize) -> bool {
-        self.get_verified_end() > self.used_end.max(self.start)
+        self.get_verified_end() > self.get_unused_start()
             || self.is_verifying
             || self.measure_unverified(1, max_batch_bytes) > 0
     }
@@ -218,6 +225,12 @@ impl Lane {
     /// `end` may be a lie, so it counts only up to `max_bytes` beyond what has arrived.
     pub fn record_used(&mut self, end: u64, max_bytes: u64) {
         self.used_end = self.used_end.max(end.min(self.received_end + max_bytes));
+    }
+
+    /// Runs after blocks that this node has skipped. No later block needs the bytes before `kept_start`.
+    pub fn record_skip(&mut self, kept_start: u64) {
+        (self.skipped_end, self.used_end) = (self.received_end, self.used_end.max(kept_start));
+        self.raise_resolved_end(0);
     }
 
     /// Counts held positions that a committed block has named.

@@ -529,6 +529,17 @@ impl Lanes {
         self.lanes.iter_mut().for_each(|lane| lane.record_used(lane.get_received_end(), 0));
     }
 
+    /// Runs after a catch-up has skipped blocks. Keeps what `later_ranges` name, and what later cuts may name.
+    pub fn record_skipped_blocks<'a>(&mut self, later_ranges: impl Iterator<Item = &'a LaneRange>) {
+        let mut kept_starts = Vec::from_iter(self.lanes.iter().map(Lane::get_resolved_end));
+        for range in later_ranges {
+            if let Some(start) = kept_starts.get_mut(range.lane.get_index()) {
+                *start = range.start.min(*start);
+            }
+        }
+        std::iter::zip(&mut self.lanes, kept_starts).for_each(|(lane, start)| lane.record_skip(start));
+    }
+
     /// Ordered ends fall back to the committed ones. The caller then records the new branch.
     pub fn rewind_ordered_ends(&mut self) {
         self.lanes.iter_mut().for_each(Lane::rewind_ordered_end);

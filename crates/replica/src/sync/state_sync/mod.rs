@@ -9,18 +9,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_consensus::{BlockRef, Signer};
 use meridel_ledger::{Ledger, LedgerSnapshot};
 use meridel_types::{
-    BankId, BatchResult, Certificate, Entry, EntryBody, EpochChain, EpochLink, Error, ExecutedEntry,
-    LedgerCommitment, Verified, decode, derive_index_updates,
-    merkle::{Frontier, hash_leaf},
+    BankId, BatchResult, Certificate, EntryBody, EpochChain, EpochLink, Error, ExecutedEntry,
+    LedgerCommitment, Verified, derive_index_updates, merkle::Frontier,
 };
 
 use self::table_restore::{TableRestore, WindowDownload};
 use crate::{
-    CertifiedSnapshot, EncodedEntries, EntryRequest, Fallible, FatalError, HistoryPrefix, Progress, Replica,
-    SnapshotRequest, Store, SyncRequest, SyncResponse,
+    CertifiedSnapshot, EntryRequest, Fallible, FatalError, HistoryPrefix, Progress, Replica, SnapshotRequest,
+    Store, SyncRequest, SyncResponse,
     data_path::timing::select_reached_value,
     ordering::chain::{Chain, compute_block_key},
-    persistence::{log::Record, store::ignore_missing_data},
+    persistence::{encoded_entries::DecodedEntries, log::Record, store::ignore_missing_data},
     state::{EpochState, ViewState},
     sync::continuity::{Anchor, is_own_prefix},
 };
@@ -88,8 +87,9 @@ impl<S: Store> Replica<S> {
             }
             // Damaged entries that are being fetched again can hide the start of the window.
             let (size, Some(first)) = (own.ledger_size, self.find_window_start()?) else { return Ok(false) };
-            let build_range =
-                |start, end| self.build_entry_range(EntryRequest { start, end, size }, usize::MAX);
+            let build_range = |start, end| {
+                self.build_entry_range(EntryRequest { start, end, size, commit_epoch: None }, usize::MAX)
+            };
             let (window_start, window_end) =
                 (build_range(first.saturating_sub(1), first + 1)?, build_range(size - 1, size)?);
             // Damage can leave a range empty, and the requester would reject that snapshot as invalid.
@@ -314,10 +314,11 @@ impl<S: Store> Replica<S> {
     }
 
     /// Stores the next verified entries below the snapshot, and derives their records without execution.
-    pub(crate) fn restore_entries(&mut self, entries: &EncodedEntries) -> Fallible {
+    pub(crate) fn restore_entries(&mut self, entries: DecodedEntries) -> Fallible {
         let mut pending = Vec::with_capacity(ENTRIES_PER_APPEND);
-        for (position, encoded) in std::iter::zip(self.log.stored_size.., entries.iter()) {
-            let entry: Entry = decode(encoded)?;
+        let DecodedEntries { encoded, entries, leaf_hashes } = entries;
+        let parts = entries.into_iter().zip(encoded.iter()).zip(leaf_hashes);
+        for (position, ((entry, encoded), leaf_hash)) in std::iter::zip(self.log.stored_size.., parts) {
             // Only a conflict depends on the table, which must then hold all earlier entries.
             let conflict_key = match &entry.body {
                 EntryBody::Batch { batch, result: BatchResult::Conflict } => Some(batch.get_id_key()),
@@ -330,12 +331,7 @@ impl<S: Store> Replica<S> {
             let previous = conflict_key.map_or(Ok(None), |key| self.store.find_batch_record(&key))?;
             let previous = previous.filter(|record| record.is_live(entry.time_ms));
             let index_updates = derive_index_updates(&entry, position, previous);
-            pending.push(ExecutedEntry {
-                entry,
-                encoded: encoded.to_vec(),
-                leaf_hash: hash_leaf(encoded),
-                index_updates,
-            });
+            pending.push(ExecutedEntry { entry, encoded: encoded.to_vec(), leaf_hash, index_updates });
         }
         self.append_entries(&pending)?;
         if self.log.stored_size == self.chain.ledger.get_size() {

@@ -1,0 +1,140 @@
+//! A voter that has paused catches up while the load lasts, and votes again.
+
+use meridel_replica::{FragmentJoiner, Interceptor, Message, Now, Routed};
+use meridel_sim::{Cluster, LoadOptions, MILLISECOND_US, NodeIndex, SECOND_US, Violation};
+use meridel_types::api::{NodePhase, NodeStatus};
+
+use crate::support::*;
+
+const PAUSE_START_S: u64 = 1;
+
+/// Returns 11 MB/s, the bytes of 20,000 batches/s of ten transfers, between sites that are 30 ms apart.
+fn build_options(voter_count: usize, duration_s: u64, seed: u64) -> LoadOptions {
+    LoadOptions {
+        voter_count,
+        site_count: voter_count.min(5),
+        link_mbit_s: Some(2_000),
+        processor_cost_percent: 30,
+        batches_per_s: 2_000,
+        transfer_count: 120,
+        skew: 0.0,
+        duration_s,
+        seed,
+        ..LoadOptions::default()
+    }
+}
+
+/// Pauses `node` for `pause_s` under the load of `options`, and requires that it is current in each second from
+/// `catch_up_s` after its return. It must then rebuild every block from the lanes.
+fn check_catch_up(
+    cluster: &mut Cluster,
+    options: &LoadOptions,
+    node: NodeIndex,
+    (pause_s, catch_up_s): (u64, u64),
+) -> TestResult {
+    let current_s = PAUSE_START_S + pause_s + catch_up_s;
+    assert!(options.duration_s > current_s + 1, "the load must outlast the catch-up");
+    let mut fetched_count = None;
+    cluster.run_load(options, |cluster, second| {
+        if second == PAUSE_START_S {
+            cluster.pause_node(node);
+        } else if second == PAUSE_START_S + pause_s {
+            cluster.resume_node(node)?;
+        }
+        let status = cluster.get_status(node);
+        let lag_count = cluster.get_ledger_size() as u64 - status.ledger_size;
+        if (current_s..options.duration_s).contains(&second) {
+            assert_eq!(status.phase, NodePhase::Voting, "second {second}, seed {}", options.seed);
+            assert!(lag_count < options.batches_per_s / 5, "{lag_count} entries behind in second {second}");
+            let count = cluster.get_counter(node, "fetched_entries");
+            assert_eq!(
+                *fetched_count.get_or_insert(count),
+                count,
+                "the node fetches again in second {second}"
+            );
+        }
+        Ok(())
+    })?;
+    assert!(
+        fetched_count > Some(options.batches_per_s * pause_s / 2),
+        "the node has fetched {fetched_count:?}"
+    );
+    Ok(())
+}
+
+fn start_cluster(options: &LoadOptions) -> Result<Cluster, Violation> {
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_follower_or_a_leader_that_has_paused_rejoins_under_load() -> TestResult {
+    for (seed, is_leader) in [(1, false), (2, true)] {
+        let options = build_options(4, 6, seed);
+        let mut cluster = start_cluster(&options)?;
+        let node = if is_leader { cluster.get_leader() } else { cluster.list_followers()[1] };
+        check_catch_up(&mut cluster, &options, node, (2, 1))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_paused_voter_rejoins_on_a_link_that_the_load_half_fills() -> TestResult {
+    for seed in 1..=3 {
+        let options = LoadOptions {
+            link_mbit_s: Some(10),
+            batches_per_s: 500,
+            transfer_count: 20,
+            ..build_options(7, 12, seed)
+        };
+        let mut cluster = start_cluster(&options)?;
+        let node = cluster.list_followers()[1];
+        check_catch_up(&mut cluster, &options, node, (2, 6))?;
+    }
+    Ok(())
+}
+
+/// Answers every other entry request, and the others half a second late.
+#[derive(Default)]
+struct SlowServer {
+    joiner: FragmentJoiner,
+    response_count: u64,
+    delayed: Vec<(u64, Routed)>,
+}
+
+impl Interceptor for SlowServer {
+    fn handle_message(&mut self, now: Now, mut message: Routed, routed: &mut Vec<Routed>) {
+        if let Routed::Outgoing { recipient, message: content } = &mut message {
+            if !self.joiner.join_fragment(*recipient, content) {
+                return;
+            }
+            if matches!(content, Message::EntryResponse(_)) {
+                self.response_count += 1;
+                if self.response_count.is_multiple_of(2) {
+                    return self.delayed.push((now.monotonic_us + SECOND_US / 2, message));
+                }
+            }
+        }
+        routed.push(message);
+    }
+
+    fn poll(&mut self, now: Now, _: &dyn Fn() -> NodeStatus, routed: &mut Vec<Routed>) -> u64 {
+        let due = self.delayed.extract_if(.., |(due_us, _)| *due_us <= now.monotonic_us);
+        routed.extend(due.map(|(_, message)| message));
+        now.monotonic_us + 10 * MILLISECOND_US
+    }
+}
+
+#[test]
+fn slow_servers_keep_no_paused_voter_from_rejoining() -> TestResult {
+    for seed in 1..=2 {
+        let options = build_options(7, 7, seed);
+        let mut cluster = options.build_cluster();
+        (5..7).for_each(|node| cluster.set_interceptor(node, Box::new(SlowServer::default())));
+        cluster.start_and_warm_up()?;
+        let node = cluster.list_followers()[0];
+        check_catch_up(&mut cluster, &options, node, (2, 2))?;
+    }
+    Ok(())
+}
