@@ -1,8 +1,13 @@
-//! The work that the driver runs on its pool. A job needs nothing of the replica, and its result is an event.
+//! The work that the driver runs on other threads. A job needs nothing of the replica, and its result is an event.
 
 use crate::{
+    TableReader,
     data_path::lanes,
-    sync::range_job::{RangeJob, RangeResult},
+    execution,
+    sync::{
+        range_job::{RangeJob, RangeResult},
+        replay::{ReplayJob, ReplayResult},
+    },
 };
 
 #[derive(Clone, Debug)]
@@ -34,6 +39,42 @@ impl VerificationJob {
         VerificationResult(match self.0 {
             Job::Lanes(job) => JobResult::Lanes(job.run()),
             Job::Range(job) => JobResult::Range(job.run()),
+        })
+    }
+}
+
+/// A job that reads the duplicate table.
+#[derive(Clone, Debug)]
+pub(crate) enum TableJob {
+    Block(execution::ExecutionJob),
+    Replay(ReplayJob),
+}
+
+#[derive(Debug)]
+pub(crate) enum TableJobResult {
+    Block(execution::ExecutionResult),
+    Replay(ReplayResult),
+}
+
+#[derive(Clone, Debug)]
+pub struct ExecutionJob(TableJob);
+
+#[derive(Debug)]
+pub struct ExecutionResult(pub(crate) TableJobResult);
+
+impl From<TableJob> for Box<ExecutionJob> {
+    fn from(job: TableJob) -> Self {
+        Self::new(ExecutionJob(job))
+    }
+}
+
+impl ExecutionJob {
+    /// `table` must read the store of the replica that has issued the job. That replica may go on meanwhile.
+    /// Its earlier jobs must have run.
+    pub fn run(self, table: &impl TableReader) -> ExecutionResult {
+        ExecutionResult(match self.0 {
+            TableJob::Block(job) => TableJobResult::Block(job.run(table)),
+            TableJob::Replay(job) => TableJobResult::Replay(job.run(table)),
         })
     }
 }

@@ -21,9 +21,8 @@ pub use data_path::{
     lanes::{compute_checksum, extend_hash},
     staging::compute_batch_hash,
 };
-pub use execution::{ExecutionJob, ExecutionResult};
 pub use interface::*;
-pub use jobs::{VerificationJob, VerificationResult};
+pub use jobs::{ExecutionJob, ExecutionResult, VerificationJob, VerificationResult};
 pub use message::*;
 pub use ordering::chain::BranchIndex;
 pub use peers::fragments::FragmentJoiner;

@@ -21,7 +21,7 @@ use crate::{
         staging::{MAX_UNSTAGED_BATCH_BYTES, Staging},
     },
     execution::Executor,
-    jobs::JobResult,
+    jobs::{JobResult, TableJobResult},
     ordering::{chain::Chain, deferred::Deferred, monitor::Monitor},
     peers::{Peers, health::Health},
     persistence::log::LogState,
@@ -235,7 +235,10 @@ impl<S: Store> Replica<S> {
     }
 
     pub fn handle_executed(&mut self, now: Now, result: ExecutionResult) {
-        self.run_step(now, |replica| replica.finish_execution(result).map(drop));
+        self.run_step(now, |replica| match result.0 {
+            TableJobResult::Block(result) => replica.finish_execution(result).map(drop),
+            TableJobResult::Replay(result) => replica.finish_replay_job(result),
+        });
     }
 
     /// Leads to at most one response, which may never come: the driver times out and cancels.

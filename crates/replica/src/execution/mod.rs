@@ -13,7 +13,7 @@ use meridel_ledger::{ExecutedBlock, Execution, Ledger};
 use meridel_types::{Entry, Item, LedgerCommitment};
 
 use crate::{
-    BranchIndex, DuplicateTable, Fallible, FatalError, Proposal,
+    BranchIndex, DuplicateTable, Fallible, FatalError, Proposal, TableReader,
     ordering::chain::{Chain, get_parent_key},
 };
 
@@ -40,32 +40,40 @@ pub(crate) fn execute_block(
     Ok((executed.ledger.compute_commitment() == header.ledger).then_some(executed))
 }
 
-/// Executes the `entries` that follow `ledger` in the history of `certified`. Fails if an outcome differs
-/// from its entry, or if the final state differs from `certified`.
-pub(crate) fn execute_certified_entries(
+/// Executes the proven `entries` that follow `ledger`. Fails if an outcome differs from its entry.
+pub(crate) fn execute_entries(
     ledger: &Ledger,
-    table: &impl DuplicateTable,
+    index: &BranchIndex<'_, impl TableReader>,
     entries: &[Entry],
-    certified: &LedgerCommitment,
 ) -> Fallible<ExecutedBlock> {
-    let (index, position) = (BranchIndex::from_store(table), ledger.get_size());
     let mut execution = Execution::new(ledger);
-    execution.screen_batches(entries.iter().filter_map(Entry::as_batch), &index);
+    execution.screen_batches(entries.iter().filter_map(Entry::as_batch), index);
     for entry in entries {
         execution.advance_time(entry.time_ms);
         // A refusal shows in the comparison below.
-        _ = execution.apply_certified_item(&entry.to_item(), &index)?;
-    }
-    if position + entries.len() as u64 == certified.size {
-        execution.advance_time(certified.time_ms);
+        _ = execution.apply_certified_item(&entry.to_item(), index)?;
     }
     let executed = execution.finish();
     if !executed.entries.iter().map(|executed| &executed.entry).eq(entries) {
         return Err(FatalError::Inconsistent(format!(
-            "the certified entries from position {position} on execute differently here"
+            "the certified entries from position {} on execute differently here",
+            ledger.get_size()
         )));
     }
-    check_certified_state(&executed.ledger, certified)?;
+    Ok(executed)
+}
+
+/// Gives `executed` the time of `certified` once it has that size, and fails if it is then another state.
+pub(crate) fn conclude_entries(
+    mut executed: ExecutedBlock,
+    certified: &LedgerCommitment,
+) -> Fallible<ExecutedBlock> {
+    if executed.ledger.get_size() >= certified.size {
+        let mut execution = Execution::new(&executed.ledger);
+        execution.advance_time(certified.time_ms);
+        executed.ledger = execution.finish().ledger;
+        check_certified_state(&executed.ledger, certified)?;
+    }
     Ok(executed)
 }
 

@@ -1,7 +1,7 @@
 //! Routes execution jobs to the driver, and their results to the leader's or the voter's code.
 
 use super::{BlockInput, ExecutionResult, JobContext, JobOutcome, JobPurpose};
-use crate::{Fallible, Output, Replica, Store, ordering::chain::BlockKey};
+use crate::{Fallible, Output, Replica, Store, jobs::TableJob, ordering::chain::BlockKey};
 
 impl<S: Store> Replica<S> {
     /// Returns true if the block has been executed and stored here, or a driver's thread executes it.
@@ -21,7 +21,7 @@ impl<S: Store> Replica<S> {
             return self.finish_execution(result);
         }
         self.count_event("execution_jobs");
-        self.outputs.push(Output::Execute(Box::new(job)));
+        self.outputs.push(Output::Execute(TableJob::Block(job).into()));
         Ok(true)
     }
 

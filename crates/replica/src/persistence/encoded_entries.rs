@@ -1,5 +1,7 @@
 //! Entries as they are stored and hashed, so that a download passes through servers undecoded.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{Entry, Error, Hash, TableKeyHasher, decode, encode, merkle::hash_leaf};
 
@@ -7,7 +9,8 @@ use meridel_types::{Entry, Error, Hash, TableKeyHasher, decode, encode, merkle::
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EncodedEntries {
     lengths: Vec<u32>,
-    bytes: Vec<u8>,
+    /// Shared, so that a clone copies only the lengths.
+    bytes: Arc<Vec<u8>>,
 }
 
 impl EncodedEntries {
@@ -17,7 +20,7 @@ impl EncodedEntries {
 
     pub fn push(&mut self, encoded: &[u8]) {
         self.lengths.push(u32::try_from(encoded.len()).expect("an entry fits into a message"));
-        self.bytes.extend_from_slice(encoded);
+        Arc::make_mut(&mut self.bytes).extend_from_slice(encoded);
     }
 
     pub fn len(&self) -> usize {
@@ -111,7 +114,7 @@ mod tests {
         let mut frontier = Frontier::default();
         [&b"ab"[..], b"c"].into_iter().for_each(|encoded| frontier.push(hash_leaf(encoded)));
         let is_valid = |lengths: &[u32], bytes: &[u8]| {
-            let entries = EncodedEntries { lengths: lengths.to_vec(), bytes: bytes.to_vec() };
+            let entries = EncodedEntries { lengths: lengths.to_vec(), bytes: bytes.to_vec().into() };
             let range = EntryRange { entries, size: 2, ..EntryRange::default() };
             range.verify((2, frontier.compute_root())).is_ok()
         };

@@ -5,14 +5,20 @@ use meridel_ledger::ExecutedBlock;
 use meridel_types::{BankId, Certificate, HistoryPage, StatementKind, Verified};
 
 use crate::{
-    Fallible, Message, Progress, Replica, SnapshotRequest, Store, SyncRequest, SyncResponse,
+    BranchIndex, EncodedEntries, Fallible, Message, Output, Progress, Replica, SnapshotRequest, Store,
+    SyncRequest, SyncResponse,
     data_path::pulls::KEPT_BLOCK_COUNT,
-    execution::execute_certified_entries,
+    execution::{conclude_entries, execute_entries},
+    jobs::TableJob,
     ordering::chain::compute_block_key,
     persistence::{encoded_entries::DecodedEntries, log::Record},
     sync::{
-        continuity::is_continued_by_page, fetcher::MAX_ENTRIES_PER_REQUEST, hedge_delay::HedgeDelay,
-        lag::Lag, rejoin::Rejoin,
+        continuity::is_continued_by_page,
+        fetcher::MAX_ENTRIES_PER_REQUEST,
+        hedge_delay::HedgeDelay,
+        lag::Lag,
+        rejoin::Rejoin,
+        replay::{Replay, ReplayResult},
     },
 };
 
@@ -33,6 +39,7 @@ pub(crate) struct CatchUp {
     pub is_behind: bool,
     pub lag: Lag,
     pub rejoin: Rejoin,
+    pub replay: Replay,
     /// Paces the requests for the history's gap.
     pub next_gap_request_us: u64,
 }
@@ -344,7 +351,7 @@ impl<S: Store> Replica<S> {
         let certified = if is_newer { &header.ledger } else { self.chain.root.get_ledger() };
         let known_count = ledger.get_size().saturating_sub(page.frontier.get_size());
         let entries = page.entries.get(known_count as usize..).unwrap_or_default();
-        execute_certified_entries(ledger, &self.store, entries, certified)
+        conclude_entries(execute_entries(ledger, &BranchIndex::from_store(&self.store), entries)?, certified)
     }
 
     /// `executed` is the result of [`Self::execute_page`] for the page with `certificate`.
@@ -354,6 +361,7 @@ impl<S: Store> Replica<S> {
         executed: ExecutedBlock,
     ) -> Fallible {
         let was_detached = self.chain.is_detached();
+        self.catch_up.replay.invalidate_jobs();
         if self.is_new_certificate(StatementKind::Commit, certificate.header.get_rank()) {
             self.move_root_past_blocks(certificate);
         }
@@ -407,15 +415,40 @@ impl<S: Store> Replica<S> {
         self.lanes.record_skipped_blocks(self.pulls.list_ranges_above(root_height));
     }
 
-    /// Stores the next `entries` of a detached chain, which must be verified to be in the history of the root.
+    /// Logs and stores the next `entries` of a detached chain, at once or after a job. They must be verified to be in
+    /// the history of the root.
     pub(crate) fn store_newer_entries(&mut self, entries: DecodedEntries) -> Fallible {
         if self.chain.is_restoring {
+            self.log_entries(&entries.encoded)?;
             return self.restore_entries(entries);
         }
-        let certified = self.chain.root.get_ledger();
-        let executed =
-            execute_certified_entries(&self.chain.ledger, &self.store, &entries.entries, certified)?;
-        self.store_certified_entries(executed)
+        let min_bytes = self.config.settings.min_execution_job_bytes.filter(|_| !self.log.is_replaying);
+        let is_small =
+            min_bytes.is_none_or(|min_bytes| (entries.encoded.get_byte_count() as u64) < min_bytes);
+        let is_inline = is_small && !self.catch_up.replay.is_busy();
+        let job = self.catch_up.replay.start_job(&self.chain.ledger, entries);
+        if is_inline {
+            return self.finish_replay_job(job.run(&self.store));
+        }
+        self.count_event("replay_jobs");
+        self.outputs.push(Output::Execute(TableJob::Replay(job).into()));
+        Ok(())
+    }
+
+    pub(crate) fn finish_replay_job(&mut self, result: ReplayResult) -> Fallible {
+        let Some((encoded, executed)) = self.catch_up.replay.finish_job(result)? else { return Ok(()) };
+        self.log_entries(&encoded)?;
+        self.store_certified_entries(conclude_entries(executed, self.chain.root.get_ledger())?)?;
+        self.schedule_tick();
+        Ok(())
+    }
+
+    fn log_entries(&mut self, entries: &EncodedEntries) -> Fallible {
+        self.add_to_counter("fetched_entries", entries.len() as u64);
+        if !self.log.is_replaying {
+            self.catch_up.rejoin.record_entries(entries.len() as u64, self.now.monotonic_us);
+        }
+        self.append_record(&Record::Entries(entries.clone()))
     }
 
     fn store_certified_entries(&mut self, executed: ExecutedBlock) -> Fallible {

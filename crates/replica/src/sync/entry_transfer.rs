@@ -67,8 +67,11 @@ impl<S: Store> Replica<S> {
             }
             return Ok(Some(missing));
         }
-        let missing =
-            if is_detached { Some(self.log.stored_size..root.size) } else { self.store.get_history_gap() };
+        let next = self.catch_up.replay.find_end().unwrap_or(self.log.stored_size);
+        let missing = if is_detached { Some(next..root.size) } else { self.store.get_history_gap() };
+        if missing.as_ref().is_some_and(Range::is_empty) {
+            return Ok(missing);
+        }
         let Some(missing) = missing else {
             if self.fetcher.get_target().is_some() {
                 self.fetcher.set_target(None, self.now.monotonic_us);
@@ -240,7 +243,8 @@ impl<S: Store> Replica<S> {
     fn store_buffered_entries(&mut self) -> Fallible<bool> {
         let mut byte_count = 0;
         while byte_count < MAX_STORED_BYTES_PER_POLL {
-            let missing = self.select_missing_range()?;
+            let has_capacity = self.catch_up.replay.has_capacity();
+            let missing = self.select_missing_range()?.filter(|missing| has_capacity && !missing.is_empty());
             let Some(entries) = missing.and_then(|missing| self.fetcher.take_entries(missing.start)) else {
                 return Ok(byte_count == 0);
             };
@@ -251,17 +255,12 @@ impl<S: Store> Replica<S> {
         Ok(false)
     }
 
-    fn store_fetched_entries(&mut self, mut entries: DecodedEntries) -> Fallible {
+    fn store_fetched_entries(&mut self, entries: DecodedEntries) -> Fallible {
         if self.find_missing_window_range().is_some() {
             return self.store_window_entries(&entries.encoded);
         }
         if self.needs_newer_entries() {
-            self.add_to_counter("fetched_entries", entries.len() as u64);
-            self.catch_up.rejoin.record_entries(entries.len() as u64, self.now.monotonic_us);
-            let record = Record::Entries(std::mem::take(&mut entries.encoded));
-            self.append_record(&record)?;
-            let Record::Entries(encoded) = record else { unreachable!() };
-            return self.store_newer_entries(DecodedEntries { encoded, ..entries });
+            return self.store_newer_entries(entries);
         }
         self.store.fill_history_gap(&entries.entries)?;
         self.add_to_counter("filled_entries", entries.len() as u64);

@@ -11,5 +11,6 @@ pub(crate) mod page_repair;
 pub(crate) mod range_job;
 pub(crate) mod recovery;
 pub(crate) mod rejoin;
+pub(crate) mod replay;
 pub(crate) mod serving;
 pub(crate) mod state_sync;

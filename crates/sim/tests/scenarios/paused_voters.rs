@@ -64,6 +64,10 @@ fn check_catch_up(
 
 fn start_cluster(options: &LoadOptions) -> Result<Cluster, Violation> {
     let mut cluster = options.build_cluster();
+    // Odd seeds execute in jobs.
+    for node in (0..options.voter_count).filter(|_| options.seed % 2 == 1) {
+        cluster.enable_execution_jobs(node, 0, 200);
+    }
     cluster.start_and_warm_up()?;
     Ok(cluster)
 }

@@ -113,13 +113,14 @@ impl Download {
 #[test]
 fn the_window_follows_the_duration_of_responses() {
     // The rounds with their durations, and the requests that then leave.
-    let cases: [(&[(usize, u64)], usize); 6] = [
+    let cases: [(&[(usize, u64)], usize); 7] = [
         (&[], 2),
         (&[(1, 35_000)], 3),
         (&[(4, 35_000)], 24),
         (&[(10, 35_000)], 147),
         (&[(10, 400_000)], 2),
-        (&[(4, 35_000), (7, 400_000)], 2),
+        (&[(4, 35_000), (1, 400_000)], 3),
+        (&[(4, 35_000), (10, 400_000)], 2),
     ];
     for (rounds, expected_count) in cases {
         let mut download = Download::new(3);

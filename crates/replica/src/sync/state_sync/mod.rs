@@ -272,6 +272,7 @@ impl<S: Store> Replica<S> {
         self.inform_signer(&certificate);
         self.chain.move_root(certificate.clone());
         (self.chain.ledger, self.chain.is_restoring) = (ledger, true);
+        self.catch_up.replay.invalidate_jobs();
         // The last entry below the snapshot starts the next restore.
         self.state_sync.table_restore = TableRestore::Complete;
         self.admission.is_governance_check_due = true;

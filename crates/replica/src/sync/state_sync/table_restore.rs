@@ -102,6 +102,7 @@ impl<S: Store> Replica<S> {
         let first_position = self.search_window_start(|position| self.read_time_ms(download, position))?;
         let Some(first_position) = first_position else { return Ok(TableRestore::Blocked) };
         self.executor.invalidate_jobs();
+        self.catch_up.replay.invalidate_jobs();
         let result = self.store.restore_records(first_position, time_ms);
         download.failed_read = self.store.get_restore_position().map(FailedRead::Entries);
         result?;
