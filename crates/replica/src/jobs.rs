@@ -52,7 +52,7 @@ pub(crate) enum TableJob {
 
 #[derive(Debug)]
 pub(crate) enum TableJobResult {
-    Block(execution::ExecutionResult),
+    Block(Box<execution::ExecutionResult>),
     Replay(ReplayResult),
 }
 
@@ -73,7 +73,7 @@ impl ExecutionJob {
     /// Its earlier jobs must have run.
     pub fn run(self, table: &impl TableReader) -> ExecutionResult {
         ExecutionResult(match self.0 {
-            TableJob::Block(job) => TableJobResult::Block(job.run(table)),
+            TableJob::Block(job) => TableJobResult::Block(Box::new(job.run(table))),
             TableJob::Replay(job) => TableJobResult::Replay(job.run(table)),
         })
     }

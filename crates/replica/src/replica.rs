@@ -236,7 +236,7 @@ impl<S: Store> Replica<S> {
 
     pub fn handle_executed(&mut self, now: Now, result: ExecutionResult) {
         self.run_step(now, |replica| match result.0 {
-            TableJobResult::Block(result) => replica.finish_execution(result).map(drop),
+            TableJobResult::Block(result) => replica.finish_execution(*result).map(drop),
             TableJobResult::Replay(result) => replica.finish_replay_job(result),
         });
     }

@@ -7,6 +7,9 @@
 /// The lanes must hold the traffic of that time.
 const NEAR_MARGIN_US: u64 = 60_000;
 const NEAR_ROUND_TRIP_COUNT: u64 = 3;
+/// On a slow link the rest can stay above that. So each root that leaves no less than an earlier one raises the
+/// limit by half its first value, up to this many times.
+const MAX_STAGNANT_COUNT: u64 = 16;
 /// A node that takes lane data stops only if the rest is this many times as long.
 const FAR_FACTOR: u64 = 3;
 /// The rate is that of the last one or two such intervals of replay.
@@ -21,6 +24,9 @@ pub(crate) struct Rejoin {
     duration_us: u64,
     /// When the replay last made progress, or started.
     progress_us: u64,
+    /// The shortest rest of this replay, and the number of roots that have left no less.
+    least_missing_count: u64,
+    stagnant_count: u64,
     /// Since when the rest of the replay has been short.
     near_us: Option<u64>,
 }
@@ -32,6 +38,7 @@ impl Rejoin {
             *self = Self::default();
         }
         (self.progress_us, self.near_us) = (now_us, None);
+        (self.least_missing_count, self.stagnant_count) = (u64::MAX, 0);
         self.record_root(missing_count, round_trip_us, now_us);
     }
 
@@ -45,7 +52,11 @@ impl Rejoin {
 
     /// Runs when the root has moved, and leaves `missing_count` entries to replay.
     pub fn record_root(&mut self, missing_count: u64, round_trip_us: u64, now_us: u64) {
-        let near_us = NEAR_MARGIN_US + NEAR_ROUND_TRIP_COUNT * round_trip_us;
+        let is_stagnant = missing_count >= self.least_missing_count;
+        self.stagnant_count = MAX_STAGNANT_COUNT.min(self.stagnant_count + u64::from(is_stagnant));
+        self.least_missing_count = self.least_missing_count.min(missing_count);
+        let near_us =
+            (NEAR_MARGIN_US + NEAR_ROUND_TRIP_COUNT * round_trip_us) * (2 + self.stagnant_count) / 2;
         let limit_us = if self.near_us.is_some() { FAR_FACTOR * near_us } else { near_us };
         let is_near = self.entry_count > 0
             && missing_count.saturating_mul(self.duration_us) <= self.entry_count.saturating_mul(limit_us);
@@ -73,7 +84,7 @@ mod tests {
     /// Returns the state after 1 s of replay at 100,000 entries/s.
     fn replay_for_one_second() -> Rejoin {
         let mut rejoin = Rejoin::default();
-        rejoin.start_replay(100_000, ROUND_TRIP_US, 10_000_000);
+        rejoin.start_replay(200_000, ROUND_TRIP_US, 10_000_000);
         assert!(!rejoin.is_near(), "the rate is unknown");
         (1..=10).for_each(|step| rejoin.record_entries(10_000, 10_000_000 + step * 100_000));
         rejoin
@@ -82,12 +93,14 @@ mod tests {
     #[test]
     fn a_node_is_near_while_the_rest_of_its_replay_is_short() {
         // The missing entries at each new root, and whether the node is near at the last.
-        let cases: [(&[u64], bool); 6] = [
+        let cases: [(&[u64], bool); 8] = [
             (&[15_000], true),
             (&[15_001], false),
-            (&[15_000, 45_000], true),
-            (&[15_000, 45_001], false),
-            (&[15_000, 45_001, 15_001], false),
+            (&[40_000, 30_000, 20_000, 15_001], false),
+            (&[20_000, 22_500], true),
+            (&[15_000, 67_500], true),
+            (&[15_000, 67_501], false),
+            (&[135_001; 40], false),
             (&[u64::MAX], false),
         ];
         for (missing_counts, expected) in cases {
