@@ -3,6 +3,8 @@
 
 mod admission;
 mod backup;
+#[cfg(test)]
+mod benchmark;
 mod cancellations;
 mod checks;
 mod claims;
