@@ -68,8 +68,11 @@ impl Database {
         let (operation_sender, operations) = mpsc::channel();
         let (exit_sender, exit) = oneshot::channel();
         let run = move || {
-            let result = run_groups(&connection, &counter, &operations)
-                .map_err(|error| describe_failure(&path, error));
+            let result = match std::env::var_os("MERIDEL_JOURNAL_FJALL") {
+                Some(_) => run_fjall_groups(&connection, &path, &operations),
+                None => run_groups(&connection, &counter, &operations),
+            };
+            let result = result.map_err(|error| describe_failure(&path, error));
             drop(connection);
             let _ = exit_sender.send(result);
         };
@@ -193,6 +196,25 @@ fn commit_transaction<T>(
         }
         Ok(value)
     })
+}
+
+fn run_fjall_groups(
+    connection: &Connection,
+    path: &Path,
+    operations: &mpsc::Receiver<Operation>,
+) -> Result<()> {
+    let cache = RefCell::<RowCache>::default();
+    cache.borrow_mut().fjall = Some(super::fjall_store::FjallStore::open(&path.with_extension("fjall"))?);
+    while let Ok(first) = operations.recv() {
+        let deadline = Instant::now() + MAX_GROUP_DURATION;
+        let receive_next = || (Instant::now() < deadline).then(|| operations.try_recv().ok()).flatten();
+        let group = std::iter::once(first).chain(std::iter::from_fn(receive_next));
+        let completions = group.map(|operation| operation(Records(connection, &cache)));
+        let completions = completions.collect::<Result<Vec<_>>>()?;
+        cache.borrow_mut().fjall.iter_mut().try_for_each(|fjall| fjall.commit_changes())?;
+        completions.into_iter().for_each(|complete| complete());
+    }
+    Ok(())
 }
 
 fn run_groups(

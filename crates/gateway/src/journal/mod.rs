@@ -11,7 +11,11 @@ mod claims;
 mod commit_counter;
 mod copies;
 mod database;
+<<<<<<< HEAD
 mod expiries;
+=======
+mod fjall_store;
+>>>>>>> f81c351 (Try fjall as the store of the gateway's journal)
 mod foreign_debits;
 mod history;
 mod identification;

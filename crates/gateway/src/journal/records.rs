@@ -57,6 +57,9 @@ impl<'a> Records<'a> {
     }
 
     pub fn find_value<T: BorshDeserialize>(self, key: &[u8]) -> Result<Option<T>> {
+        if let Some(fjall) = &mut self.1.borrow_mut().fjall {
+            return Ok(fjall.find_value(key)?.map(|bytes| decode(&bytes)).transpose()?);
+        }
         self.borrow_cache()?.find_value(self.0, key)?.map(|value| self.load_value(value)).transpose()
     }
 
@@ -81,11 +84,17 @@ impl<'a> Records<'a> {
     }
 
     pub fn put_value(self, key: &[u8], value: &impl BorshSerialize) -> Result<()> {
+        if let Some(fjall) = &mut self.1.borrow_mut().fjall {
+            return fjall.set_value(key, Some(encode(value)));
+        }
         let value = self.store_value(encode(value))?;
         self.delete_blob(self.borrow_cache()?.insert_row(self.0, key, value)?)
     }
 
     pub fn remove_key(self, key: &[u8]) -> Result<()> {
+        if let Some(fjall) = &mut self.1.borrow_mut().fjall {
+            return fjall.set_value(key, None);
+        }
         self.delete_blob(self.borrow_cache()?.remove_row(self.0, key)?)
     }
 
@@ -95,6 +104,10 @@ impl<'a> Records<'a> {
         start: &[u8],
         is_included: impl Fn(&[u8], usize) -> bool,
     ) -> Result<Vec<(Vec<u8>, T)>> {
+        if let Some(fjall) = &mut self.1.borrow_mut().fjall {
+            let records = fjall.list_records(start, is_included)?;
+            return records.into_iter().map(|(key, bytes)| Ok((key, decode(&bytes)?))).collect();
+        }
         let (mut cache, mut records) = (self.borrow_cache()?, Vec::new());
         let mut key = cache.find_next_key(self.0, start)?;
         while !key.is_empty() && is_included(&key, records.len()) {

@@ -35,6 +35,7 @@ pub(super) struct Row {
 /// It is valid until another connection commits.
 #[derive(Default)]
 pub(super) struct RowCache {
+    pub fjall: Option<super::fjall_store::FjallStore>,
     rows: BTreeMap<Key, Row>,
     /// The keys that are not written yet, and whether SQLite has a row for each.
     changes: BTreeMap<Key, bool>,
