@@ -10,7 +10,12 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{Gateway, credentials::Credentials, journal::find_backup_time_s, scheduler::Backlog};
+use crate::{
+    Gateway,
+    credentials::Credentials,
+    journal::{find_backup_time_s, measure_journal_bytes},
+    scheduler::Backlog,
+};
 
 const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -28,8 +33,7 @@ pub(super) async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl Int
     };
     let Credentials { certificate_expiry_s, has_reload_failed, .. } = *gateway.credentials.borrow();
     let read_age = submitter.reader.get_time().get_read_age();
-    let journal_sizes = ["sqlite", "sqlite-wal"].map(|extension| path.with_extension(extension).metadata());
-    let journal_bytes: u64 = journal_sizes.iter().flatten().map(|metadata| metadata.len()).sum();
+    let journal_bytes = measure_journal_bytes(path);
     let count = |count: usize| Some(count as f64);
     let gauges = [
         ("due_payments", "Payments without a result that are not held", count(due.payment_count)),

@@ -1,23 +1,27 @@
 //! A consistent copy of a journal that is in use, as a new state directory.
 
 use std::{
+    cell::RefCell,
     fs::{self, File},
     path::Path,
+    sync::Arc,
     time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result, ensure};
+use meridel_types::encode;
 use rusqlite::{Connection, OpenFlags};
 use serde::Serialize;
 
 use super::{
     JOURNAL_VERSION, Journal,
-    commit_counter::CommitCounter,
-    database::{DAMAGE_SETTINGS, LOCK_TIMEOUT},
+    database::{CommitCounter, DAMAGE_SETTINGS, LOCK_TIMEOUT},
     keys::{Table, get_final_number},
+    legacy_records,
     lost_signatures::mark_lost_signatures,
     records::Records,
     restore::suspend_payment,
+    store::{self, Files, Limits, Store},
 };
 
 /// An empty file beside the journal, whose modification time is that of the last backup.
@@ -32,6 +36,11 @@ pub struct BackupSummary {
 pub(crate) fn find_backup_time_s(journal_path: &Path) -> Option<u64> {
     let time = fs::metadata(journal_path.with_extension(MARKER_EXTENSION)).ok()?.modified().ok()?;
     Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs())
+}
+
+/// Returns the size of the journal's files.
+pub(crate) fn measure_journal_bytes(journal_path: &Path) -> u64 {
+    Files::new(journal_path).measure_bytes()
 }
 
 impl Journal {
@@ -77,30 +86,56 @@ fn copy_journal(path: &Path, copy_path: &Path) -> Result<BackupSummary> {
         (3..=JOURNAL_VERSION).contains(&version),
         "its version is {version}, expected 3 to {JOURNAL_VERSION}"
     );
-    let counter = CommitCounter::open(path)?;
+    let (counter, files, copy_files) = (CommitCounter::open(path)?, Files::new(path), Files::new(copy_path));
     let expected_count = counter.run_locked(|| counter.read_count())?;
+    let pin = files.pin_files()?;
     // It reads one snapshot, which in WAL mode blocks no writer.
     source.execute("VACUUM INTO ?", [copy_path.to_str().context("the output path is not UTF-8")?])?;
-    drop(source);
-
     let copy = Connection::open(copy_path)?;
     copy.execute_batch(&format!("{DAMAGE_SETTINGS} BEGIN"))?;
-    let cache = Default::default();
-    let records = Records(&copy, &cache);
-    records.verify_all()?;
-    let count = records.find_value(&Table::CommitCount.build_key(&[]))?.unwrap_or(0u64);
-    ensure!(count >= expected_count, "it holds {count} of {expected_count} commits, so a file is damaged");
-    // Any of them may be withdrawn after the backup, so a restored gateway must not pay them by itself.
-    let pending = records.list_prefix::<(String, Option<u64>)>(&Table::Pending.build_key(&[]))?;
-    for (key, _) in &pending {
-        suspend_payment(records, get_final_number(key))?;
-    }
-    mark_lost_signatures(records)?;
-    records.write_changes()?;
+    let (pending_payments, count) = if legacy_records::exists(&copy)? {
+        complete_legacy_copy(&copy, expected_count)?
+    } else {
+        store::copy_files(&copy, &files, &copy_files)?;
+        complete_copy(&copy, &copy_files, expected_count)?
+    };
+    drop((pin, source));
     copy.execute_batch("COMMIT")?;
     drop(copy);
     CommitCounter::open(copy_path)?.write_count(count)?;
-    let file = File::open(copy_path)?;
-    file.sync_all()?;
-    Ok(BackupSummary { bytes: file.metadata()?.len(), pending_payments: pending.len() })
+    File::open(copy_path)?.sync_all()?;
+    Ok(BackupSummary { bytes: copy_files.measure_bytes(), pending_payments })
+}
+
+/// Verifies the copy and suspends its pending payments, since any of them may be withdrawn after the backup.
+/// Returns their number, and that of the commits.
+fn complete_copy(copy: &Connection, files: &Files, expected_count: u64) -> Result<(usize, u64)> {
+    let limits = Limits { memtable_bytes: usize::MAX, ..Limits::default() };
+    let mut store = Store::new(files.clone(), limits, Arc::new(|| ()));
+    store.refresh(copy)?;
+    CommitCounter::check_count(store.get_commit_count(), expected_count)?;
+    store.visit_prefix(copy, &Table::Requests.build_key(&[]), |_, _| Ok(()))?;
+    let store = RefCell::new(store);
+    let records = Records::new(copy, &store);
+    let pending = records.list_prefix::<(String, Option<u64>)>(&Table::Pending.build_key(&[]))?;
+    pending.iter().try_for_each(|(key, _)| suspend_payment(records, get_final_number(key)))?;
+    mark_lost_signatures(records)?;
+    let mut store = store.into_inner();
+    store.write_changes(copy).map(|()| (pending.len(), store.get_commit_count()))
+}
+
+/// Like [`complete_copy`], with the records that the release of the journal writes for that.
+fn complete_legacy_copy(copy: &Connection, expected_count: u64) -> Result<(usize, u64)> {
+    let mut sequences = Vec::new();
+    legacy_records::visit_prefix(copy, &[], |key, _| {
+        sequences.extend((key[0] == Table::Pending as u8).then(|| get_final_number(key)));
+        Ok(())
+    })?;
+    let count = legacy_records::read_commit_count(copy)?;
+    CommitCounter::check_count(count, expected_count)?;
+    for &sequence in &sequences {
+        legacy_records::put_value(copy, &Table::Suspended.build_number_key(sequence, &[]), &[])?;
+    }
+    legacy_records::put_value(copy, &Table::LostSignatures.build_key(&[]), &encode(&None::<u64>))?;
+    Ok((sequences.len(), count))
 }

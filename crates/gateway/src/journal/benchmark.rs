@@ -164,7 +164,7 @@ async fn time_journal() {
     let step_count = read_variable("PAYMENT_COUNT", 200_000) / REPORT_COUNT;
     let read_counters = || {
         let is_journal = |name: &str| name == "journal";
-        let is_background = |name: &str| name.starts_with("journal-") || name.starts_with("fjall");
+        let is_background = |name: &str| name.starts_with("journal-");
         let written_bytes = read_process_counter("io", "write_bytes:");
         [read_thread_time_us(is_journal), read_thread_time_us(is_background), written_bytes]
     };

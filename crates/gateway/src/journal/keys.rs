@@ -5,7 +5,7 @@ use meridel_types::normalize_batch_id;
 /// The first byte of a key. Each comment gives the rest of the key, and the value.
 #[derive(Clone, Copy)]
 pub(super) enum Table {
-    /// The number of commits.
+    /// From versions 2 to 4: the number of commits.
     CommitCount = 1,
     /// The chain id and the bank.
     Owner = 2,
@@ -120,4 +120,62 @@ impl Table {
 /// Returns the number with which `key` ends.
 pub(super) fn get_final_number(key: &[u8]) -> u64 {
     u64::from_be_bytes(*key.last_chunk().expect("the table's keys end with a number"))
+}
+
+/// Where the store keeps the values of a table.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Placement {
+    /// Beside their keys.
+    Run,
+    /// In files that no merge rewrites. That suits values that are deleted at about the same age.
+    ValueFile,
+    /// In SQLite, which erases them from the disk when they are deleted.
+    Attachment,
+}
+
+/// The start of a key that every search in its table states, and that the filters hold.
+#[derive(Clone, Copy)]
+enum SearchKey {
+    Whole,
+    Length(usize),
+    /// Up to the zero after a normalized batch id.
+    BatchId,
+}
+
+/// By table. Stored runs depend on it, so a change needs a new table number.
+static LAYOUTS: [(Placement, SearchKey); 256] = {
+    let mut layouts = [(Placement::Run, SearchKey::Whole); 256];
+    layouts[Table::Payments as usize] = (Placement::ValueFile, SearchKey::BatchId);
+    layouts[Table::Results as usize] = (Placement::ValueFile, SearchKey::Whole);
+    layouts[Table::Finished as usize] = (Placement::ValueFile, SearchKey::Whole);
+    layouts[Table::Claims as usize] = (Placement::ValueFile, SearchKey::Whole);
+    layouts[Table::ClaimedBatches as usize] = (Placement::ValueFile, SearchKey::BatchId);
+    layouts[Table::ClaimedTransfers as usize] = (Placement::ValueFile, SearchKey::Length(18));
+    layouts[Table::Batches as usize] = (Placement::ValueFile, SearchKey::BatchId);
+    layouts[Table::Settlements as usize] = (Placement::ValueFile, SearchKey::Length(17));
+    layouts[Table::Transactions as usize] = (Placement::ValueFile, SearchKey::Length(18));
+    layouts[Table::Deletions as usize] = (Placement::ValueFile, SearchKey::Whole);
+    layouts[Table::DelayedDeletions as usize] = (Placement::ValueFile, SearchKey::Whole);
+    layouts[Table::LegacyTransactions as usize] = (Placement::Run, SearchKey::Length(17));
+    layouts[Table::Withdrawals as usize] = (Placement::Run, SearchKey::BatchId);
+    layouts[Table::WithdrawnTransfers as usize] = (Placement::Run, SearchKey::Length(33));
+    layouts[Table::Requests as usize] = (Placement::Attachment, SearchKey::Whole);
+    layouts
+};
+
+pub(super) fn get_placement(key: &[u8]) -> Placement {
+    LAYOUTS[usize::from(key[0])].0
+}
+
+/// Returns the search key that all keys with `prefix` share, if they do.
+pub(super) fn find_search_key(prefix: &[u8]) -> Option<&[u8]> {
+    match LAYOUTS[usize::from(prefix[0])].1 {
+        SearchKey::Whole => None,
+        SearchKey::Length(length) => prefix.get(..length),
+        SearchKey::BatchId => prefix.iter().position(|&byte| byte == 0).map(|index| &prefix[..=index]),
+    }
+}
+
+pub(super) fn get_search_key(key: &[u8]) -> &[u8] {
+    find_search_key(key).unwrap_or(key)
 }

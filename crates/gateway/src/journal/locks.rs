@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_micros(500);
 /// The time that a killed gateway gets to release its lock.
 const GATEWAY_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -50,5 +50,9 @@ impl GatewayLock {
         let is_locked = is_locked.with_context(|| format!("cannot lock {}", path.display()))?;
         anyhow::ensure!(is_locked, "another process runs a gateway with {}", path.display());
         Ok(Self { _file: file })
+    }
+
+    pub(super) fn is_held(journal_path: &Path) -> bool {
+        File::open(journal_path.with_extension("lock")).is_ok_and(|file| file.try_lock_shared().is_err())
     }
 }

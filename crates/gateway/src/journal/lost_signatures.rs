@@ -121,6 +121,7 @@ mod tests {
     use meridel_types::testing::TestConsortium;
 
     use super::*;
+    use crate::journal::records::run_with_records;
 
     #[test]
     fn lost_signature_is_excluded_only_if_none_can_settle() {
@@ -143,23 +144,23 @@ mod tests {
             (Some(-1), 11, 0, true),
             (Some(-1), 12, 0, false),
         ] {
-            let (connection, cache) = (rusqlite::Connection::open_in_memory().unwrap(), Default::default());
-            let records = Records(&connection, &cache);
-            records.create_tables().unwrap();
-            mark_lost_signatures(records).unwrap();
-            let view = build_view(hour, key_index);
-            [build_view(0, 0), view].into_iter().for_each(|view| record_view(records, view).unwrap());
-            let window = value_day.map_or_else(SettlementWindow::default, |day| {
-                let date = Date(batch.date.0.saturating_add_signed(day));
-                SettlementWindow::from_value_date(date, &Default::default())
+            run_with_records(|records| {
+                mark_lost_signatures(records).unwrap();
+                let view = build_view(hour, key_index);
+                [build_view(0, 0), view].into_iter().for_each(|view| record_view(records, view).unwrap());
+                let window = value_day.map_or_else(SettlementWindow::default, |day| {
+                    let date = Date(batch.date.0.saturating_add_signed(day));
+                    SettlementWindow::from_value_date(date, &Default::default())
+                });
+                let payment =
+                    Payment::from_message(batch.clone(), OriginalMessage::from_batch(&batch), window);
+                assert_eq!(
+                    may_have_lost_signature(records, &payment, Some(get_time_ms(hour))).unwrap(),
+                    expected,
+                    "{:?}",
+                    (value_day, hour, key_index)
+                );
             });
-            let payment = Payment::from_message(batch.clone(), OriginalMessage::from_batch(&batch), window);
-            assert_eq!(
-                may_have_lost_signature(records, &payment, Some(get_time_ms(hour))).unwrap(),
-                expected,
-                "{:?}",
-                (value_day, hour, key_index)
-            );
         }
     }
 }

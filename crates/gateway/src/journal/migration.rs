@@ -99,7 +99,7 @@ fn complete_payments(records: Records) -> Result<()> {
 
 /// Returns the chain id and the bank that own the journal.
 pub(super) fn migrate_version_1(records: Records) -> Result<(String, String)> {
-    let connection = records.0;
+    let connection = records.get_connection();
     let verdict: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
     ensure!(verdict == "ok", "it is damaged: {verdict}");
     let owner = connection.query_row("SELECT chain_id, bank FROM owner", [], |row| row.try_into())?;
@@ -166,14 +166,15 @@ fn compute_content_hash(batch: &Batch) -> meridel_types::Hash {
 /// the reserved batch was signed.
 fn find_reservation(records: Records, batch: &Batch) -> Result<Option<bool>> {
     let query = "SELECT is_signed FROM holders WHERE content_hash = ?";
-    let mut statement = records.0.prepare_cached(query)?;
+    let mut statement = records.get_connection().prepare_cached(query)?;
     if let Some(is_signed) = statement.query_map([compute_content_hash(batch).0], |row| row.get(0))?.next() {
         return Ok(Some(is_signed?));
     }
     let has_uetr = batch.transfers.iter().any(|transfer| transfer.uetr.is_some());
     let query = "SELECT 1 FROM holders WHERE batch_id = ? AND release_at_ms = ? AND position IS NULL";
     let release_at_ms = batch.expires_at_ms.min(batch.get_window_ms().end).cast_signed();
-    let is_damaged = has_uetr && records.0.prepare_cached(query)?.exists((&batch.batch_id, release_at_ms))?;
+    let is_damaged = has_uetr
+        && records.get_connection().prepare_cached(query)?.exists((&batch.batch_id, release_at_ms))?;
     ensure!(!is_damaged, "its batch is damaged");
     Ok(None)
 }

@@ -8,19 +8,15 @@ mod benchmark;
 mod cancellations;
 mod checks;
 mod claims;
-mod commit_counter;
 mod copies;
 mod database;
-<<<<<<< HEAD
 mod expiries;
-=======
-mod fjall_store;
->>>>>>> f81c351 (Try fjall as the store of the gateway's journal)
 mod foreign_debits;
 mod history;
 mod identification;
 mod keys;
 mod known;
+mod legacy_records;
 mod listing;
 mod locks;
 mod lost_signatures;
@@ -30,7 +26,7 @@ mod readings;
 mod records;
 mod restore;
 mod retention;
-mod rows;
+mod store;
 mod timing;
 mod token_usage;
 mod withdrawals;
@@ -47,7 +43,7 @@ use tokio::sync::{Mutex, watch};
 
 pub(crate) use self::{
     admission::{Admission, AdmissionTerms},
-    backup::find_backup_time_s,
+    backup::{find_backup_time_s, measure_journal_bytes},
     cancellations::MissingRecord,
     checks::{Attempt, Delay, Verdict},
     expiries::Expiry,
@@ -58,7 +54,12 @@ pub(crate) use self::{
     withdrawals::{Withdrawal, WithdrawnMessage},
 };
 pub use self::{backup::BackupSummary, database::DatabaseExit, locks::GatewayLock};
-use self::{database::Database, keys::Table, records::Records};
+use self::{
+    database::{Database, StoredJournal},
+    keys::Table,
+    records::Records,
+    store::Limits,
+};
 
 const JOURNAL_VERSION: u32 = 5;
 
@@ -86,7 +87,10 @@ impl Journal {
     pub fn open(client: &Client, path: &Path, lock: Option<&GatewayLock>) -> Result<(Self, DatabaseExit)> {
         meridel_keystore::create_state_directory(path.parent().unwrap_or(Path::new(".")))?;
         let expected = (client.get_verifier().get_chain_id().to_string(), client.get_bank().to_string());
-        let initialize = |records: Records, stored_version| {
+        let initialize = |records: Records, StoredJournal { version: stored_version, is_backup }| {
+            if is_backup {
+                lost_signatures::mark_lost_signatures(records)?;
+            }
             let key = Table::Owner.build_key(&[]);
             match stored_version {
                 0 => {
@@ -109,7 +113,7 @@ impl Journal {
             );
             lock.map_or(Ok(()), |_| readings::record_release(records, env!("CARGO_PKG_VERSION")))
         };
-        let (database, exit) = Database::open(path, JOURNAL_VERSION, lock, initialize)?;
+        let (database, exit) = Database::open(path, JOURNAL_VERSION, lock, Limits::default(), initialize)?;
         Ok((
             Self {
                 database,

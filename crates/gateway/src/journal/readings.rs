@@ -47,8 +47,9 @@ fn deserialize_body(reader: &mut impl io::Read) -> io::Result<Bytes> {
 }
 
 impl PaymentRequest {
+    /// Returns its encoded length.
     fn count_bytes(&self) -> u64 {
-        (self.target.len() + self.content_type.len() + self.body.len()) as u64
+        borsh::object_length(self).expect("no field reaches 4 GiB") as u64
     }
 }
 
@@ -194,9 +195,9 @@ pub(super) fn remove_reading(records: Records, sequence: u64) -> Result<()> {
 
 fn remove_request(records: Records, sequence: u64) -> Result<()> {
     let key = build_request_key(sequence);
-    let Some(request) = records.find_value::<PaymentRequest>(&key)? else { return Ok(()) };
+    let Some(byte_count) = records.find_value_length(&key)? else { return Ok(()) };
     records.remove_key(&key)?;
-    write_stored_bytes(records, read_stored_bytes(records)?.saturating_sub(request.count_bytes()))
+    write_stored_bytes(records, read_stored_bytes(records)?.saturating_sub(byte_count))
 }
 
 fn read_stored_bytes(records: Records) -> Result<u64> {
@@ -220,13 +221,10 @@ mod tests {
     use meridel_iso20022::{OriginalMessage, SettlementWindow};
     use meridel_types::testing::TestConsortium;
 
-    use super::{super::payments::insert_payment, *};
-
-    fn run_with_records(test: impl FnOnce(Records)) {
-        let (connection, cache) = (rusqlite::Connection::open_in_memory().unwrap(), Default::default());
-        Records(&connection, &cache).create_tables().unwrap();
-        test(Records(&connection, &cache));
-    }
+    use super::{
+        super::{payments::insert_payment, records::run_with_records},
+        *,
+    };
 
     fn build_payment(amount: u64, zone: &str) -> Payment {
         let batch = TestConsortium::new(4, 1).build_batch(0, "rent", &[(1, amount)]);
@@ -279,7 +277,7 @@ mod tests {
             let request = PaymentRequest {
                 target: "/".into(),
                 content_type: "text/csv".into(),
-                body: vec![0; 991].into(),
+                body: vec![0; 979].into(),
             };
             let is_stored = |sequence| {
                 records.find_value::<PaymentRequest>(&build_request_key(sequence)).unwrap().is_some()

@@ -314,34 +314,33 @@ mod tests {
     use crate::{
         classification::tests::parse_timed_payment,
         identity::SimilarPolicy,
-        journal::{claims::record_signature, payments::insert_payment},
+        journal::{claims::record_signature, payments::insert_payment, records::run_with_records},
         message::Origin,
     };
 
     fn is_covered(withdrawn: &Payment, message: &Payment) -> bool {
-        let (connection, cache) = (rusqlite::Connection::open_in_memory().unwrap(), Default::default());
-        let records = Records(&connection, &cache);
-        records.create_tables().unwrap();
-        insert_withdrawal(records, &encode(&WithdrawnMessage::new(withdrawn))).unwrap();
-        is_withdrawn(records, &message.compute_identity()).unwrap()
+        run_with_records(|records| {
+            insert_withdrawal(records, &encode(&WithdrawnMessage::new(withdrawn))).unwrap();
+            is_withdrawn(records, &message.compute_identity()).unwrap()
+        })
     }
 
     /// Without ledger time, the journal cannot tell that the signature of an earlier form has expired.
     #[test]
     fn withdrawal_that_is_repeated_before_the_first_read_stays_requested() {
-        let (connection, cache) = (rusqlite::Connection::open_in_memory().unwrap(), Default::default());
-        let records = Records(&connection, &cache);
-        records.create_tables().unwrap();
-        let mut payment = parse_timed_payment("", "UTC", false);
-        let time_ms = payment.window.get_earliest_ms() + 1000;
-        payment.origin = Some(Origin { token: String::new(), accepted_at_ms: time_ms, is_charged: false });
-        record_signature(records, &payment, time_ms - 1, 0).unwrap();
-        insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
-        for ledger_time_ms in [Some(time_ms), None] {
-            let stored = find_payment(records, &payment.batch.batch_id).unwrap().unwrap();
-            let withdrawal = withdraw_payment(records, stored, ledger_time_ms).unwrap();
-            assert!(matches!(withdrawal, Withdrawal::Requested(_)), "{ledger_time_ms:?}");
-        }
+        run_with_records(|records| {
+            let mut payment = parse_timed_payment("", "UTC", false);
+            let time_ms = payment.window.get_earliest_ms() + 1000;
+            payment.origin =
+                Some(Origin { token: String::new(), accepted_at_ms: time_ms, is_charged: false });
+            record_signature(records, &payment, time_ms - 1, 0).unwrap();
+            insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
+            for ledger_time_ms in [Some(time_ms), None] {
+                let stored = find_payment(records, &payment.batch.batch_id).unwrap().unwrap();
+                let withdrawal = withdraw_payment(records, stored, ledger_time_ms).unwrap();
+                assert!(matches!(withdrawal, Withdrawal::Requested(_)), "{ledger_time_ms:?}");
+            }
+        });
     }
 
     #[test]

@@ -146,14 +146,50 @@ fn damaged_index_does_not_hide_a_settled_uetr() {
     cluster.advance_clock(9 * DAY_S);
 
     let message = change_creation_date(&build_pacs("pacs.009", "again", &[(number, 7)]), 9);
-    let gateway = cluster.start_gateway(0);
-    let answer = gateway.try_call("/v1/payments", Some(("application/xml", &message)));
-    assert!(answer.as_ref().is_none_or(|answer| matches!(answer.status, 202 | 503)), "{answer:?}");
-    assert!(gateway.wait_for_failure().contains("damaged"));
+    let send_message = |gateway: Gateway| {
+        let answer = gateway.try_call("/v1/payments", Some(("application/xml", &message)));
+        assert!(answer.as_ref().is_none_or(|answer| matches!(answer.status, 202 | 503)), "{answer:?}");
+        gateway.wait_for_failure()
+    };
+    let output = cluster.try_start_gateway(0, CONFIG).map_or_else(|output| output, send_message);
+    assert!(output.contains("damaged"), "{output}");
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_xml("", &message).list_codes(), ["AM05"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 701);
+}
+
+/// A file of 10,000 transfers fills the log far enough for the gateway to write a run.
+#[apply(register_test!)]
+fn damaged_or_missing_run_fails_a_backup_and_stops_the_gateway() {
+    let cluster = Cluster::start();
+    let (gateway, path) = (cluster.start_gateway(0), cluster.get_journal_path(0));
+    let file = build_json("file", &Vec::from_iter((1..=10_000).map(|number| (number, 1))));
+    assert_eq!(gateway.post_json("", &file).to_json()["status"], "settled");
+    let count_rows = || {
+        let connection = rusqlite::Connection::open(&path).unwrap();
+        connection
+            .query_row("SELECT count(*) FROM log WHERE number = 1", [], |row| row.get::<_, i64>(0))
+            .unwrap()
+    };
+    wait_until(|| count_rows() == 0);
+    let (config_path, backup_path) = (gateway.get_config_path(), path.with_file_name("backup"));
+    drop(gateway);
+    assert_eq!(cluster.start_gateway(0).post_json("", &build_json("copy", &[(5000, 1)])).status, 409);
+    meridel_gateway::create_backup(&config_path, &path.with_file_name("intact")).unwrap();
+
+    let mut paths = fs::read_dir(path.parent().unwrap()).unwrap().map(|entry| entry.unwrap().path());
+    let run_path = paths.find(|path| path.to_str().unwrap().contains("-run-")).unwrap();
+    let assert_backup_failure = || {
+        let error = meridel_gateway::create_backup(&config_path, &backup_path).err().unwrap();
+        assert!(format!("{error:#}").contains("damaged") && !backup_path.exists(), "{error:#}");
+    };
+    change_file(&run_path, |content| content[100_000] ^= 1);
+    assert_backup_failure();
+    fs::remove_file(&run_path).unwrap();
+    assert_backup_failure();
+    let output = cluster.try_start_gateway(0, CONFIG).err().unwrap();
+    assert!(output.contains("damaged or missing") && output.contains("under its old id"), "{output}");
 }
 
 #[apply(register_test!)]

@@ -136,7 +136,7 @@ fn backup_under_load_is_whole_and_damage_fails_it() {
     assert_eq!(restored.get_euro_balance(), OPENING_BALANCE - accepted_count.into_inner() as i64);
 
     let connection = rusqlite::Connection::open(cluster.get_journal_path(0)).unwrap();
-    connection.execute("UPDATE blobs SET bytes = x'00' WHERE id = 7", []).unwrap();
+    connection.execute("UPDATE log SET block = x'00' WHERE number = 7", []).unwrap();
     let damaged_path = get_bank_path(&cluster, "damaged");
     assert!(
         create_backup(&config_path, &damaged_path)

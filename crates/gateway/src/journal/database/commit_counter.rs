@@ -8,15 +8,13 @@ use std::{fs::File, os::unix::fs::FileExt, path::Path};
 use anyhow::{Context, Result, ensure};
 use meridel_types::{decode, encode};
 
-use super::{
-    database::LOCK_TIMEOUT,
-    locks::{LockTimeout, try_lock_file},
-};
+use super::LOCK_TIMEOUT;
+use crate::journal::locks::{LockTimeout, try_lock_file};
 
 /// The count and its complement. They lie in one sector, so a write is atomic.
 const CONTENT_LENGTH: usize = 16;
 
-pub(super) struct CommitCounter(File);
+pub struct CommitCounter(File);
 
 impl CommitCounter {
     pub fn open(database_path: &Path) -> Result<Self> {
@@ -44,6 +42,16 @@ impl CommitCounter {
         let (count, complement): (u64, u64) = decode(&content)?;
         ensure!(count == !complement, "its commit counter is damaged");
         Ok(count)
+    }
+
+    /// `expected_count` is from [`Self::read_count`].
+    pub fn check_count(count: u64, expected_count: u64) -> Result<()> {
+        ensure!(
+            count >= expected_count,
+            "it holds {count} of {expected_count} commits, so a file is damaged or missing, \
+             and accepted payments may be lost"
+        );
+        Ok(())
     }
 
     pub fn write_count(&self, count: u64) -> Result<()> {
