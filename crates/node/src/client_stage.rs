@@ -48,8 +48,8 @@ impl ClientStage {
         Self { chunks, responses, preverifier, _tasks: tasks }
     }
 
-    pub fn set_preverifier(&self, preverifier: Preverifier) {
-        self.preverifier.send_replace(Some(Arc::new(preverifier)));
+    pub fn set_preverifier(&self, preverifier: Arc<Preverifier>) {
+        self.preverifier.send_replace(Some(preverifier));
     }
 
     /// Wakes one thread once, however many connections wait.
@@ -82,7 +82,7 @@ async fn verify_commands(
         permit.send(receiver);
         let is_pooled = preverifier.is_some() && list_batches(&chunk).count() >= MIN_POOLED_BATCH_COUNT;
         let verify_chunk = move || {
-            preverifier.inspect(|preverifier| preverifier.verify_batches(list_batches(&chunk)));
+            preverifier.inspect(|preverifier| _ = preverifier.verify_batches(list_batches(&chunk)));
             _ = sender.send(chunk);
         };
         if is_pooled { pool.submit_job(verify_chunk) } else { verify_chunk() }
@@ -126,7 +126,7 @@ mod tests {
         let (resume_sender, resume_receiver) = std::sync::mpsc::channel::<()>();
         pool.submit_job(move || _ = resume_receiver.recv());
         let mut stage = ClientStage::start(&Handle::current(), commands, pool);
-        stage.set_preverifier(Preverifier::new(ledger.clone(), None));
+        stage.set_preverifier(Arc::new(Preverifier::new(ledger.clone(), None)));
         let is_authentic = |id: u64| !id.is_multiple_of(7);
         let length = MAX_CHUNK_LENGTH as u64;
         for id in 0..length {

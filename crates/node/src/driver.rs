@@ -269,13 +269,15 @@ impl Driver {
     fn apply_members(&mut self, now: Now, members: Arc<Vec<MemberRecord>>) {
         let NodeStatus { bank, epoch, .. } = self.parts.replica.get_status(now);
         check_transport_key(&members, bank, self.parts.transport_key, epoch);
+        // A small machine leaves signatures to the replica, which checks none that it has no room for.
+        if self.parts.threads.is_some() {
+            let preverifier = Arc::new(self.parts.replica.create_preverifier());
+            self.parts.network.set_preverifier(Arc::clone(&preverifier));
+            self.parts.clients.set_preverifier(preverifier);
+        }
         self.parts.network.set_members(&members, epoch, &mut self.events);
         precompute_tables(&members);
         self.parts.api.set_members(members);
-        // A small machine leaves signatures to the replica, which checks none that it has no room for.
-        if self.parts.threads.is_some() {
-            self.parts.clients.set_preverifier(self.parts.replica.create_preverifier());
-        }
         self.handle_network_events(now);
         // The next turn subscribes to the network again.
         self.deadline_us = 0;

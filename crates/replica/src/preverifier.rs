@@ -15,12 +15,12 @@ impl Preverifier {
         Self { ledger, key_hasher }
     }
 
-    /// Checks the signatures together, and derives the keys of the duplicate table.
-    pub fn verify_batches<'a>(&self, batches: impl Iterator<Item = &'a SignedBatch>) {
+    /// Checks the signatures together, and derives the keys of the duplicate table. Returns true if no batch is forged.
+    pub fn verify_batches<'a>(&self, batches: impl Iterator<Item = &'a SignedBatch>) -> bool {
         let batches = Vec::from_iter(batches.filter(|batch| self.ledger.validate_batch(batch).is_ok()));
-        record_signature_results(&batches, |debtor| self.ledger.find_payment_key(debtor));
         if let Some(hasher) = &self.key_hasher {
             batches.iter().for_each(|batch| _ = batch.get_table_keys(hasher));
         }
+        record_signature_results(&batches, |debtor| self.ledger.find_payment_key(debtor))
     }
 }

@@ -30,16 +30,18 @@ pub fn find_forged_batches<'a>(
 }
 
 /// Checks `batches` ahead of [`find_forged_batches`], which then repeats no check under the same key.
+/// Returns true if none is forged.
 pub fn record_signature_results<'a>(
     batches: &[&'a SignedBatch],
     find_payment_key: impl Fn(BankId) -> Option<&'a PreparedKey>,
-) {
+) -> bool {
     let forged = find_forged_batches(batches.iter().copied(), &find_payment_key);
     for (index, batch) in batches.iter().enumerate() {
         if let Some(key) = find_payment_key(batch.debtor) {
             batch.record_signature_result(key, forged.binary_search(&index).is_err());
         }
     }
+    forged.is_empty()
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! The network as a stage of the node. It runs on the caller's thread, or on another one while the caller is busy.
 
+mod handoffs;
 mod worker;
 
 use std::{
@@ -12,10 +13,11 @@ use std::{
     time::Duration,
 };
 
-use meridel_replica::{Channel, Message};
+use meridel_replica::{Channel, Message, Preverifier};
 use meridel_types::{BankId, MemberRecord};
 use tokio::{runtime::Handle, sync::mpsc};
 
+use self::handoffs::HandoffVerifier;
 pub(crate) use self::worker::MAX_PEER_QUEUE_BYTES;
 #[cfg(test)]
 pub(crate) use self::worker::MAX_QUEUE_BYTES;
@@ -36,6 +38,7 @@ pub struct NetworkStage {
     remote: Option<RemoteNetwork>,
     /// The events that were queued when the network returned.
     returned_events: Vec<NetworkEvent>,
+    preverifier: Option<Arc<Preverifier>>,
     dropped_count: u64,
 }
 
@@ -54,7 +57,18 @@ struct RemoteNetwork {
 
 impl NetworkStage {
     pub fn new(network: Network) -> Self {
-        Self { network: Some(network), remote: None, returned_events: Vec::new(), dropped_count: 0 }
+        Self {
+            network: Some(network),
+            remote: None,
+            returned_events: Vec::new(),
+            preverifier: None,
+            dropped_count: 0,
+        }
+    }
+
+    /// The other thread checks handoffs with `preverifier`, from the next move or [`Self::set_members`] on.
+    pub fn set_preverifier(&mut self, preverifier: Arc<Preverifier>) {
+        self.preverifier = Some(preverifier);
     }
 
     /// Moves the sockets to `runtime`, which must run on another thread and outlive this stage.
@@ -64,7 +78,9 @@ impl NetworkStage {
             (mpsc::unbounded_channel(), mpsc::channel(MAX_ROUND_COUNT));
         let (return_sender, returned_network) = std::sync::mpsc::channel();
         let (counters, outgoing_bytes) = (network.get_counters(), Arc::default());
-        let worker = Worker::new(network, group_receiver, round_sender, Arc::clone(&outgoing_bytes));
+        let handoffs = self.preverifier.clone().map(HandoffVerifier::new);
+        let worker =
+            Worker::new(network, handoffs, group_receiver, round_sender, Arc::clone(&outgoing_bytes));
         runtime.spawn(async move { _ = return_sender.send(worker.run().await) });
         self.remote = Some(RemoteNetwork {
             runtime: runtime.clone(),

@@ -8,7 +8,7 @@ use std::{
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use foldhash::HashMap;
@@ -16,6 +16,7 @@ use meridel_replica::{Channel, Message};
 use meridel_types::BankId;
 use tokio::{sync::mpsc, task::coop};
 
+use super::handoffs::HandoffVerifier;
 use crate::{Network, NetworkCounters, NetworkEvent};
 
 /// A connection is not read while this much of it waits for the node. One read can exceed it.
@@ -53,6 +54,7 @@ type Charge = ((BankId, Channel), usize);
 
 pub(super) struct Worker {
     network: Network,
+    handoffs: Option<HandoffVerifier>,
     groups: mpsc::UnboundedReceiver<CommandGroup>,
     outgoing_bytes: Arc<AtomicUsize>,
     rounds: mpsc::Sender<Round>,
@@ -76,12 +78,13 @@ fn compute_charge(event: &NetworkEvent) -> Charge {
 impl Worker {
     pub(super) fn new(
         network: Network,
+        handoffs: Option<HandoffVerifier>,
         groups: mpsc::UnboundedReceiver<CommandGroup>,
         rounds: mpsc::Sender<Round>,
         outgoing_bytes: Arc<AtomicUsize>,
     ) -> Self {
         let (charges, peer_queue_bytes) = Default::default();
-        Self { network, groups, outgoing_bytes, rounds, charges, peer_queue_bytes, queue_bytes: 0 }
+        Self { network, handoffs, groups, outgoing_bytes, rounds, charges, peer_queue_bytes, queue_bytes: 0 }
     }
 
     /// Returns the network once the node has closed the queue of commands.
@@ -105,6 +108,7 @@ impl Worker {
         if self.queue_bytes < MAX_QUEUE_BYTES {
             let mut events = Vec::new();
             self.network.poll_events(context, &mut events);
+            self.handoffs.iter_mut().for_each(|handoffs| handoffs.verify_round(&events, Instant::now()));
             self.queue_round(events);
             self.network.flush_queues();
         }
