@@ -1,6 +1,6 @@
 //! The client API of a node. See docs/api.md.
 //!
-//! The binary stream runs on the caller's runtime. HTTP and TLS handshakes run on a thread of their
+//! The binary stream runs on the caller's runtime. HTTP and TLS handshakes run on threads of their
 //! own, so that JSON and clients without credentials delay neither streams nor votes.
 
 mod access;
@@ -58,6 +58,7 @@ pub struct ApiContext {
     pub bank: BankId,
     pub transport_key: SecretKey,
     pub commands: mpsc::Sender<Command>,
+    pub http_thread_count: usize,
 }
 
 /// What every connection of both listeners uses.
@@ -203,7 +204,7 @@ pub fn check_api_config(config: &ApiConfig, genesis: &Genesis, bank: BankId) -> 
 /// call of [`ApiHandle::set_members`].
 pub async fn start_api(config: ApiConfig, context: ApiContext) -> anyhow::Result<ApiHandle> {
     let limits = config.limits;
-    let ApiContext { genesis, bank, transport_key, commands } = context;
+    let ApiContext { genesis, bank, transport_key, commands, http_thread_count } = context;
     let policy = load_start_policy(&config, &genesis, bank)?;
     let budgets = Budgets::new(&limits, genesis.fault_bound);
     let shared = Arc::new(Shared {
@@ -224,7 +225,8 @@ pub async fn start_api(config: ApiConfig, context: ApiContext) -> anyhow::Result
     shared.metrics.set_certificate_expiry(certificate.as_ref().map(ServerCertificate::get_expiry_s));
     let http_tls = build_http_tls(&config, certificate, &transport_key);
 
-    let http_thread = RuntimeThread::spawn("http").context("cannot start the HTTP thread")?;
+    let http_thread =
+        RuntimeThread::spawn("http", http_thread_count).context("cannot start the HTTP thread")?;
     let http_server = {
         let _runtime = http_thread.runtime.enter();
         HttpServer::bind_with_budgets(config.http_listen, http_tls, limits, Some(Arc::clone(&budgets)))

@@ -1,7 +1,7 @@
 //! The stage between the API and the ordering thread. It groups the commands of all connections into chunks,
 //! has their signatures checked, and distributes the responses. The order of the commands is kept.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use meridel_api::{Command, Reply};
 use meridel_replica::Preverifier;
@@ -15,7 +15,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::pool::Pool;
+use crate::{clock::Clock, pool::Pool};
 
 /// The key tables reach their full speed from about 24 signatures on.
 const MAX_CHUNK_LENGTH: usize = 64;
@@ -23,6 +23,8 @@ const MAX_CHUNK_LENGTH: usize = 64;
 const MAX_CHUNK_COUNT: usize = 8;
 /// Waking a thread of the pool costs more than checking fewer signatures.
 const MIN_POOLED_BATCH_COUNT: usize = 8;
+/// After a short chunk of batches, the next one collects commands for this long. Each chunk wakes two threads.
+const MIN_CHUNK_INTERVAL_US: u64 = 250;
 
 type Chunk = Vec<Command>;
 
@@ -37,15 +39,16 @@ pub(crate) struct ClientStage {
 
 impl ClientStage {
     /// No signature is checked before [`Self::set_preverifier`].
-    pub fn start(runtime: &Handle, commands: mpsc::Receiver<Command>, pool: Pool) -> Self {
+    pub fn start(runtime: &Handle, commands: mpsc::Receiver<Command>, pool: Pool) -> io::Result<Self> {
+        let _runtime = runtime.enter();
         let (open_sender, open_chunks) = mpsc::channel(MAX_CHUNK_COUNT);
         let (chunk_sender, chunks) = mpsc::channel(MAX_CHUNK_COUNT);
         let (responses, response_receiver) = mpsc::unbounded_channel();
         let (preverifier, mut tasks) = (watch::Sender::new(None), JoinSet::new());
-        tasks.spawn_on(verify_commands(commands, preverifier.subscribe(), pool, open_sender), runtime);
-        tasks.spawn_on(forward_chunks(open_chunks, chunk_sender), runtime);
-        tasks.spawn_on(distribute_responses(response_receiver), runtime);
-        Self { chunks, responses, preverifier, _tasks: tasks }
+        tasks.spawn(verify_commands(commands, preverifier.subscribe(), pool, Clock::new()?, open_sender));
+        tasks.spawn(forward_chunks(open_chunks, chunk_sender));
+        tasks.spawn(distribute_responses(response_receiver));
+        Ok(Self { chunks, responses, preverifier, _tasks: tasks })
     }
 
     pub fn set_preverifier(&self, preverifier: Arc<Preverifier>) {
@@ -71,6 +74,7 @@ async fn verify_commands(
     mut commands: mpsc::Receiver<Command>,
     preverifier: watch::Receiver<Option<Arc<Preverifier>>>,
     pool: Pool,
+    mut clock: Clock,
     open_chunks: mpsc::Sender<oneshot::Receiver<Chunk>>,
 ) {
     while let Ok(permit) = open_chunks.reserve().await {
@@ -80,12 +84,21 @@ async fn verify_commands(
         }
         let (preverifier, (sender, receiver)) = (preverifier.borrow().clone(), oneshot::channel());
         permit.send(receiver);
-        let is_pooled = preverifier.is_some() && list_batches(&chunk).count() >= MIN_POOLED_BATCH_COUNT;
+        let (batch_count, start_us) = (list_batches(&chunk).count(), clock.get_monotonic_us());
+        let is_pooled = preverifier.is_some() && batch_count >= MIN_POOLED_BATCH_COUNT;
+        let is_short = batch_count > 0 && chunk.len() < MAX_CHUNK_LENGTH;
         let verify_chunk = move || {
             preverifier.inspect(|preverifier| _ = preverifier.verify_batches(list_batches(&chunk)));
             _ = sender.send(chunk);
         };
-        if is_pooled { pool.submit_job(verify_chunk) } else { verify_chunk() }
+        if is_pooled {
+            pool.submit_job(verify_chunk)
+        } else {
+            verify_chunk()
+        }
+        if is_short && clock.sleep_until(start_us + MIN_CHUNK_INTERVAL_US).await.is_err() {
+            return;
+        }
     }
 }
 
@@ -125,7 +138,7 @@ mod tests {
         // The pool's only thread waits, so the inline chunk of cancellations is finished first.
         let (resume_sender, resume_receiver) = std::sync::mpsc::channel::<()>();
         pool.submit_job(move || _ = resume_receiver.recv());
-        let mut stage = ClientStage::start(&Handle::current(), commands, pool);
+        let mut stage = ClientStage::start(&Handle::current(), commands, pool).unwrap();
         stage.set_preverifier(Arc::new(Preverifier::new(ledger.clone(), None)));
         let is_authentic = |id: u64| !id.is_multiple_of(7);
         let length = MAX_CHUNK_LENGTH as u64;
@@ -149,7 +162,7 @@ mod tests {
     #[tokio::test]
     async fn the_stage_stops_taking_commands_while_the_ordering_thread_takes_none() {
         let (sender, commands) = mpsc::channel(COMMAND_CAPACITY);
-        let _stage = ClientStage::start(&Handle::current(), commands, Pool::start(2).unwrap());
+        let _stage = ClientStage::start(&Handle::current(), commands, Pool::start(2).unwrap()).unwrap();
         let max_count = COMMAND_CAPACITY + (2 * MAX_CHUNK_COUNT + 1) * MAX_CHUNK_LENGTH;
         let mut sent_count = 0;
         while tokio::time::timeout(Duration::from_millis(50), sender.send(Command::Cancel { id: 0 }))

@@ -1,6 +1,7 @@
 //! The replica's clocks, and a timer with microsecond resolution.
 
 use std::{
+    future::poll_fn,
     io,
     os::fd::OwnedFd,
     task::{Context, Poll},
@@ -43,6 +44,17 @@ impl Clock {
         self.start.elapsed().as_micros() as u64
     }
 
+    pub(crate) async fn sleep_until(&mut self, deadline_us: u64) -> io::Result<()> {
+        poll_fn(|context| match self.get_monotonic_us() >= deadline_us {
+            true => Poll::Ready(Ok(())),
+            false => self
+                .schedule_wake(context, deadline_us)
+                .err()
+                .map_or(Poll::Pending, |error| Poll::Ready(Err(error))),
+        })
+        .await
+    }
+
     /// Wakes the task no later than `deadline_us`. An earlier armed deadline is kept, because most
     /// deadlines move before they expire, and one spurious wake-up is cheaper than a system call each.
     pub(crate) fn schedule_wake(&mut self, context: &mut Context<'_>, deadline_us: u64) -> io::Result<()> {
@@ -72,8 +84,6 @@ pub(crate) fn read_thread_cpu_us() -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use std::future::poll_fn;
-
     use super::*;
 
     #[tokio::test]

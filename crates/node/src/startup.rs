@@ -33,6 +33,8 @@ const RESERVED_FILE_COUNT: u64 = 640;
 const API_LISTENER_COUNT: u64 = 2;
 /// For each member, two connections, and two handshakes in each direction.
 const FILES_PER_MEMBER: u64 = 6;
+/// HTTP gets three of eight cores, so that clients without credentials cannot take those of the votes.
+const MAX_HTTP_THREAD_COUNT: usize = 4;
 /// `mi_option_purge_delay`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 /// Free memory returns to the kernel this often. With the default of 1 s, a busy node faults the same pages in again each second.
@@ -171,12 +173,18 @@ async fn start_driver(
     let network = Network::start(config.network, chain_id, bank, &keys.transport_key)
         .with_context(|| format!("cannot listen for peers on {listen_address}"))?;
     let (command_sender, commands) = mpsc::channel(COMMAND_CAPACITY);
-    let context =
-        ApiContext { genesis, bank, transport_key: keys.transport_key.clone(), commands: command_sender };
+    let http_thread_count = if has_threads { (core_count * 3 / 8).min(MAX_HTTP_THREAD_COUNT) } else { 1 };
+    let context = ApiContext {
+        genesis,
+        bank,
+        transport_key: keys.transport_key.clone(),
+        commands: command_sender,
+        http_thread_count,
+    };
     let spawn_threads = || {
         anyhow::Ok(StageThreads {
-            stream: RuntimeThread::spawn("stream").context("cannot start the stream thread")?,
-            network: RuntimeThread::spawn("network").context("cannot start the network thread")?,
+            stream: RuntimeThread::spawn("stream", 1).context("cannot start the stream thread")?,
+            network: RuntimeThread::spawn("network", 1).context("cannot start the network thread")?,
             is_network_pinned: config.stages == StageMode::Threads,
         })
     };
@@ -184,7 +192,7 @@ async fn start_driver(
     let stream_runtime =
         threads.as_ref().map_or_else(Handle::current, |threads| threads.stream.runtime.clone());
     let pool = Pool::start(core_count).context("cannot start the verifier threads")?;
-    let clients = ClientStage::start(&stream_runtime, commands, pool.clone());
+    let clients = ClientStage::start(&stream_runtime, commands, pool.clone())?;
     let api = stream_runtime.spawn(start_api(config.api, context)).await??;
     api.watch_disk_space("data", data_directory.clone())?;
     archive_directory.into_iter().try_for_each(|directory| api.watch_disk_space("archive", directory))?;

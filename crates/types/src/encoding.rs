@@ -77,7 +77,9 @@ macro_rules! define_bytes {
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                formatter.write_str(&hex::encode(self.0))
+                let mut text = [0; 2 * $length];
+                hex::encode_to_slice(self.0, &mut text).map_err(|_| std::fmt::Error)?;
+                formatter.write_str(str::from_utf8(&text).map_err(|_| std::fmt::Error)?)
             }
         }
 

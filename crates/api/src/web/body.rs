@@ -1,11 +1,9 @@
 //! Request and response bodies, which count against the client's memory quota.
 
 use axum::{
-    Extension,
     body::{Body, HttpBody},
     extract::{FromRequest, Request},
     http::{Method, StatusCode},
-    middleware::Next,
     response::Response,
 };
 use bytes::Bytes;
@@ -76,18 +74,16 @@ pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
 
 /// Counts a large response until it is sent. Only the response to a `GET` can be refused.
 pub(super) async fn reserve_response(
-    Extension(connection): Extension<ConnectionInfo>,
-    request: Request,
-    next: Next,
+    connection: &ConnectionInfo,
+    method: &Method,
+    response: Response,
 ) -> Result<Response, HttpError> {
-    let may_refuse = request.method() == Method::GET;
-    let response = next.run(request).await;
     let Some(length) = response.body().size_hint().exact().filter(|&length| length > SMALL_RESPONSE_BYTES)
     else {
         return Ok(response);
     };
     let mut reservation = connection.permit.create_reservation();
-    if may_refuse {
+    if method == Method::GET {
         reservation.try_grow(length as usize)?;
     } else {
         reservation.grow(length as usize);

@@ -3,10 +3,8 @@
 use std::net::IpAddr;
 
 use axum::{
-    Extension,
     extract::Request,
     http::{HeaderMap, HeaderValue, Method, StatusCode, header, uri::Authority},
-    middleware::Next,
     response::Response,
 };
 use meridel_types::ErrorCode;
@@ -16,30 +14,28 @@ use super::{ConnectionInfo, HttpError};
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-pub(super) async fn refuse_foreign_pages(
-    Extension(connection): Extension<ConnectionInfo>,
-    request: Request,
-    next: Next,
-) -> Result<Response, HttpError> {
+pub(super) fn refuse_foreign_pages<B>(
+    connection: &ConnectionInfo,
+    request: &Request<B>,
+) -> Result<(), HttpError> {
     let headers = request.headers();
     // After DNS rebinding, a page is same-origin with a plain listener, but names its own host.
     let reason = if !connection.is_tls && !get_text(headers, "host").is_some_and(is_loopback_host) {
         "the Host header must be localhost or a loopback address"
-    } else if is_cross_origin(headers) && !is_link_to_root(&request) {
+    } else if is_cross_origin(headers) && !is_link_to_root(request) {
         "requests from another origin are refused"
     } else {
-        return Ok(next.run(request).await);
+        return Ok(());
     };
     Err(HttpError { status: StatusCode::FORBIDDEN, error: ErrorCode::Unauthorized.with(reason) })
 }
 
-pub(super) async fn add_security_headers(mut response: Response) -> Response {
+pub(super) fn add_security_headers(response: &mut Response) {
     response.headers_mut().extend([
         (header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(CONTENT_SECURITY_POLICY)),
         (header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
         (header::CACHE_CONTROL, HeaderValue::from_static("no-store")),
     ]);
-    response
 }
 
 fn get_text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
@@ -63,6 +59,6 @@ fn is_cross_origin(headers: &HeaderMap) -> bool {
 }
 
 /// Another site may link to the console, whose page holds no data.
-fn is_link_to_root(request: &Request) -> bool {
+fn is_link_to_root<B>(request: &Request<B>) -> bool {
     request.method() == Method::GET && request.uri().path() == "/"
 }

@@ -3,8 +3,7 @@
 use axum::{
     Json,
     extract::Request,
-    http::{HeaderValue, StatusCode, header},
-    middleware::Next,
+    http::{HeaderValue, Method, StatusCode, Uri, header},
     response::{IntoResponse, Response},
 };
 use meridel_types::{Error, ErrorCode};
@@ -68,9 +67,7 @@ pub async fn refuse_query(request: Request) -> Result<Request, HttpError> {
 }
 
 /// Gives the router's own refusals, which are plain text or empty, the form of every other error.
-pub(super) async fn convert_errors_to_json(request: Request, next: Next) -> Response {
-    let (method, uri) = (request.method().clone(), request.uri().clone());
-    let response = next.run(request).await;
+pub(super) async fn convert_error_to_json(method: &Method, uri: &Uri, response: Response) -> Response {
     let (status, content_type) = (response.status(), response.headers().get(header::CONTENT_TYPE));
     if !status.is_client_error()
         || content_type.is_some_and(|value| !value.as_bytes().starts_with(b"text/plain"))

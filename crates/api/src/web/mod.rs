@@ -6,12 +6,12 @@ mod browser;
 mod certificate;
 mod error;
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{convert::Infallible, net::SocketAddr, sync::Arc};
 
 use axum::{
     Router,
     http::{HeaderMap, header::AUTHORIZATION},
-    middleware,
+    response::{IntoResponse, Response},
 };
 use hyper::service::{Service, service_fn};
 use hyper_util::{
@@ -97,13 +97,8 @@ impl HttpServer {
 
     /// Serves `router` until the future is dropped, which closes every connection.
     pub async fn serve(self, router: Router) {
-        let router = router
-            .layer(middleware::from_fn(body::reserve_response))
-            .layer(middleware::from_fn(browser::refuse_foreign_pages))
-            .layer(middleware::from_fn(error::convert_errors_to_json))
-            .layer(middleware::map_response(browser::add_security_headers))
-            // Builds each handler's service now instead of at every request.
-            .with_state(());
+        // Builds each handler's service now instead of at every request.
+        let router = router.with_state(());
         let mut connections = JoinSet::new();
         loop {
             let (socket, permit) = self.listener.accept(error::encode_refusal).await;
@@ -129,11 +124,9 @@ async fn serve_connection(
     transport.set_write_timeout(Some(limits.get_transfer_timeout()));
     let info = ConnectionInfo { is_tls, client_key, limits, permit };
     let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
-        request.extensions_mut().insert(info.clone());
-        info.permit.set_idle_since(None);
-        let (response, permit) = (router.call(request), Arc::clone(&info.permit));
-        async move { response.await.inspect(|_| permit.set_idle_since(Some(Instant::now()))) }
+    let service = service_fn(move |request| {
+        let (router, info) = (router.clone(), info.clone());
+        async move { Ok::<_, Infallible>(serve_request(&router, &info, request).await) }
     });
     let parts = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
@@ -145,6 +138,26 @@ async fn serve_connection(
         .ok()?;
     let close = wait_for_client_close(parts.io.into_inner());
     tokio::time::timeout(limits.get_handshake_timeout(), close).await.ok()?.ok()
+}
+
+/// The steps around every handler. As layers of the router, each would cost several allocations.
+async fn serve_request(
+    router: &TowerToHyperService<Router>,
+    connection: &ConnectionInfo,
+    mut request: hyper::Request<hyper::body::Incoming>,
+) -> Response {
+    connection.permit.set_idle_since(None);
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let result = async {
+        browser::refuse_foreign_pages(connection, &request)?;
+        request.extensions_mut().insert(connection.clone());
+        let Ok(response) = router.call(request).await;
+        body::reserve_response(connection, &method, response).await
+    };
+    let mut response = error::convert_error_to_json(&method, &uri, result.await.into_response()).await;
+    browser::add_security_headers(&mut response);
+    connection.permit.set_idle_since(Some(Instant::now()));
+    response
 }
 
 /// Returns the token of an `Authorization: Bearer` header.

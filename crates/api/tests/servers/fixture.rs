@@ -64,6 +64,7 @@ impl TestApi {
             bank: consortium.secrets[0].bank,
             transport_key: consortium.secrets[0].transport_key.clone(),
             commands: sender,
+            http_thread_count: 2,
         };
         let handle = start_api(config.clone(), context).await?;
         let api = Self {
