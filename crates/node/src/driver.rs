@@ -106,6 +106,7 @@ impl Driver {
     fn run_turn(&mut self, context: &mut Context<'_>) -> Result<()> {
         let start_us = self.parts.clock.get_monotonic_us();
         let is_loaded = self.move_network(start_us);
+        self.parts.replica.set_loaded(is_loaded);
         self.parts.network.poll_events(context, &mut self.events)?;
         let now = self.parts.clock.get_now();
         self.handle_syncs(context, now)?;

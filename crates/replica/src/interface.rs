@@ -91,6 +91,9 @@ pub struct Settings {
     /// replica executes every block itself. The driver sets it.
     #[serde(skip)]
     pub min_execution_job_bytes: Option<u64>,
+    /// True while the replica's thread is busy and other cores are not. The driver sets it.
+    #[serde(skip)]
+    pub is_loaded: bool,
 }
 
 impl Default for Settings {
@@ -106,6 +109,7 @@ impl Default for Settings {
             target_block_bytes: 1 << 20,
             snapshot_distance: 20_000,
             min_execution_job_bytes: None,
+            is_loaded: false,
         }
     }
 }

@@ -192,11 +192,17 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// While `is_loaded`, the replica verifies no lane data itself.
+    pub fn set_loaded(&mut self, is_loaded: bool) {
+        self.config.settings.is_loaded = is_loaded;
+    }
+
     /// Verifies a little lane data at once, and gives more to the driver.
     pub(crate) fn verify_lane_data(&mut self) {
         let mut jobs = self.lanes.take_jobs(&self.chain.ledger);
         jobs.iter_mut().for_each(|job| job.key_hasher = self.store.get_key_hasher());
-        let is_inline = jobs.iter().map(|job| job.count_bytes()).sum::<usize>() <= MAX_INLINE_JOB_BYTES;
+        let is_inline = !self.config.settings.is_loaded
+            && jobs.iter().map(|job| job.count_bytes()).sum::<usize>() <= MAX_INLINE_JOB_BYTES;
         for job in jobs {
             if is_inline {
                 self.finish_verification(job.run())
