@@ -106,7 +106,7 @@ impl Default for Settings {
             window: None,
             block_interval_us: None,
             relay_count: None,
-            target_block_bytes: 1 << 20,
+            target_block_bytes: 2 << 20,
             snapshot_distance: 20_000,
             min_execution_job_bytes: None,
             is_loaded: false,

@@ -4,8 +4,8 @@ mod report;
 
 use meridel_replica::{Settings, VoteRouting};
 use meridel_types::{
-    Batch, Transfer, Uetr, api::Request, compute_default_fault_bound, select_default_scheme,
-    testing::get_euro,
+    Batch, MAX_REFERENCE_BYTES, Transfer, Uetr, api::Request, compute_default_fault_bound,
+    select_default_scheme, testing::get_euro,
 };
 use rand::{RngExt, distr::weighted::WeightedIndex};
 
@@ -17,6 +17,7 @@ pub use report::{BankReport, Latencies, LoadReport, NodeReport, SecondReport};
 
 /// The idle time before the load, in which nodes connect and measure round trips.
 const WARMUP_US: u64 = 2 * SECOND_US;
+const SHARING_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 const INITIAL_BALANCE: i64 = 1_000_000_000_000;
 
 #[derive(Clone, Debug)]
@@ -38,6 +39,8 @@ pub struct LoadOptions {
     pub batches_per_s: u64,
     /// Ten transfers make a batch of about 550 bytes.
     pub transfer_count: usize,
+    /// Gives every transfer the longest reference and no UETR, so that few batches make the bytes of a high rate.
+    pub has_long_references: bool,
     /// The `i`-th such bank, from 1, sends in proportion to `i ^ -skew`.
     pub skew: f64,
     pub duration_s: u64,
@@ -61,6 +64,7 @@ impl Default for LoadOptions {
             dead_nodes: Vec::new(),
             batches_per_s: 2_000,
             transfer_count: 10,
+            has_long_references: false,
             skew: 1.0,
             duration_s: 10,
             drain_s: 10,
@@ -80,7 +84,8 @@ impl LoadOptions {
             site_count: Some(self.site_count),
             max_latency_us: 15 * MILLISECOND_US,
             max_sync_latency_us: 5 * MILLISECOND_US,
-            checkpoint_record_count: 2_000,
+            // A simulated disk keeps its log in memory.
+            checkpoint_record_count: if self.has_long_references { 50 } else { 2_000 },
             is_encoding_checked: false,
             ..ClusterConfig::new(self.voter_count, compute_default_fault_bound(self.voter_count))
         }
@@ -132,6 +137,7 @@ impl Cluster {
             .expect("a correct node is running, and skew is finite");
         let mut recorder = report::Recorder::new(self, &senders);
         let mut arrival_us = self.now_us as f64;
+        let (mut shared_counts, mut next_sharing_us) = (vec![0; self.nodes.len()], 0);
         for second in 0..options.duration_s + options.drain_s {
             if second >= options.duration_s && !recorder.has_unanswered_batch(self) {
                 break;
@@ -141,7 +147,12 @@ impl Cluster {
             while second < options.duration_s && options.batches_per_s > 0 && (arrival_us as u64) < end_us {
                 self.run_for((arrival_us as u64).saturating_sub(self.now_us))?;
                 let sender = senders[self.random.sample(&weights)];
-                recorder.add_batch(sender, self.submit_load_batch(sender, options.transfer_count));
+                let id = self.submit_transfers(sender, options.transfer_count, options.has_long_references);
+                recorder.add_batch(sender, id);
+                if self.now_us >= next_sharing_us {
+                    next_sharing_us = self.now_us + SHARING_INTERVAL_US;
+                    self.share_entries(&mut shared_counts);
+                }
                 let gap_s = -(1.0 - self.random.random::<f64>()).ln() / options.batches_per_s as f64;
                 arrival_us += gap_s * SECOND_US as f64;
             }
@@ -152,16 +163,42 @@ impl Cluster {
         Ok(recorder.build_report(self))
     }
 
+    /// Replaces each node's copy of an entry by the checker's equal one, or the load would take n times the memory.
+    /// `shared_counts` has the number of each node's entries that earlier calls have visited.
+    fn share_entries(&mut self, shared_counts: &mut [usize]) {
+        for (node, shared_count) in std::iter::zip(&self.nodes, shared_counts) {
+            let entries = &mut node.store.0.borrow_mut().disk.entries;
+            for (stored, entry) in std::iter::zip(entries, self.checker.get_entries()).skip(*shared_count) {
+                if let Some(stored) = stored.as_mut().filter(|stored| stored.entry == *entry) {
+                    stored.entry = entry.clone();
+                }
+                *shared_count += 1;
+            }
+        }
+    }
+
     /// Submits a batch of the bank of `node`, with a reference and a fresh UETR in each transfer.
     pub fn submit_load_batch(&mut self, node: NodeIndex, transfer_count: usize) -> OperationId {
+        self.submit_transfers(node, transfer_count, false)
+    }
+
+    fn submit_transfers(
+        &mut self,
+        node: NodeIndex,
+        transfer_count: usize,
+        has_long_references: bool,
+    ) -> OperationId {
         let batch_id = format!("load{}", self.clients.get_operation_count());
         let voter_count = self.config.voter_count;
         let build_transfer = |index| Transfer {
             creditor: get_bank((node + self.random.random_range(1..voter_count)) % voter_count),
             currency: get_euro(),
             amount: 1,
-            reference: (index % 4 == 0).then(|| "invoice 1".into()),
-            uetr: Some(Uetr(self.random.random())),
+            reference: match has_long_references {
+                true => Some("r".repeat(MAX_REFERENCE_BYTES)),
+                false => (index % 4 == 0).then(|| "invoice 1".into()),
+            },
+            uetr: (!has_long_references).then(|| Uetr(self.random.random())),
         };
         let batch = Batch {
             transfers: (0..transfer_count).map(build_transfer).collect(),

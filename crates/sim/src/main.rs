@@ -104,6 +104,9 @@ struct LoadArguments {
     /// The transfers in each batch.
     #[arg(long, default_value = "10")]
     transfers: NonZero<usize>,
+    /// Gives every transfer the longest reference and no UETR. 32 such transfers have the bytes of ten usual batches.
+    #[arg(long)]
+    long_references: bool,
     /// The Zipf exponent of the banks' shares. With 4, one bank sends 92%.
     #[arg(long, default_value_t = 1.0)]
     skew: f64,
@@ -141,6 +144,7 @@ impl LoadArguments {
             dead_nodes: self.dead_nodes,
             batches_per_s: self.rate,
             transfer_count: self.transfers.get(),
+            has_long_references: self.long_references,
             skew: self.skew,
             duration_s: self.duration.get(),
             drain_s: self.drain,

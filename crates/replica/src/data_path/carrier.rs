@@ -123,11 +123,17 @@ pub(crate) struct Carrier {
     expiries: VecDeque<(u64, Hash)>,
     accounts: BTreeMap<BankId, Account>,
     voter_count: usize,
+    /// For a sender that has at least the initial allowance.
+    min_allowance_bytes: i64,
 }
 
 impl Carrier {
     pub fn set_voter_count(&mut self, voter_count: usize) {
         self.voter_count = voter_count;
+    }
+
+    pub fn set_min_allowance_bytes(&mut self, byte_count: u64) {
+        self.min_allowance_bytes = byte_count as i64;
     }
 
     pub fn get_batch_count(&self) -> usize {
@@ -214,6 +220,9 @@ impl Carrier {
     fn compute_free_bytes(&self, sender: BankId, class: SizeClass, now_us: u64) -> u64 {
         let mut account = self.accounts.get(&sender).copied().unwrap_or_default();
         account.advance_time(self.voter_count, now_us);
+        if account.allowance_bytes >= INITIAL_ALLOWANCE_BYTES {
+            account.allowance_bytes = account.allowance_bytes.max(self.min_allowance_bytes);
+        }
         ((account.allowance_bytes - account.copy_debt_bytes[class as usize]).max(0) as u64)
             .saturating_sub(account.open_bytes[class as usize])
     }
@@ -242,7 +251,8 @@ impl Carrier {
     pub fn has_capacity(&self, sender: BankId, class: SizeClass, now_us: u64) -> bool {
         // A handoff may outlast its record in the queue.
         self.compute_free_bytes(sender, class, now_us) > 0
-            && self.queues[class as usize].get_flow_bytes(sender) < MAX_ALLOWANCE_BYTES as usize
+            && self.queues[class as usize].get_flow_bytes(sender)
+                < MAX_ALLOWANCE_BYTES.max(self.min_allowance_bytes) as usize
     }
 
     /// The limit of an epoch without lanes, where senders have no grants.

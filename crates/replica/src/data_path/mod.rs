@@ -10,6 +10,7 @@ pub(crate) mod fair_queue;
 pub(crate) mod inline_work;
 pub(crate) mod lanes;
 pub(crate) mod leader_budgets;
+pub(crate) mod load_meter;
 pub(crate) mod omissions;
 pub(crate) mod outbox;
 pub(crate) mod pacing;
@@ -320,6 +321,10 @@ impl<S: Store> Replica<S> {
         let (now_us, own_bank) = (self.now.monotonic_us, self.config.bank);
         self.packets.update_medians(now_us);
         let timing = self.get_timing();
+        let limits = self.pacing.compute_limits();
+        self.lanes.set_max_credit_bytes(limits.max_credit_bytes);
+        self.outbox.set_load_bytes(limits.origin_bytes);
+        self.carrier.set_min_allowance_bytes(limits.allowance_bytes);
         self.lanes.update_window(self.choose_block_interval_us(), &timing);
         self.pacing.set_congested(self.outbox.is_congested(now_us));
         self.outbox.set_conditions(self.has_lanes(), timing.timeout_us);
@@ -382,7 +387,9 @@ impl<S: Store> Replica<S> {
                 } else {
                     self.compute_grant_bytes(recipient, class)
                 },
-                is_saturated: self.is_lane_saturated(class),
+                // Origins remember a queue, and would hand off little for long after a cold start.
+                is_saturated: self.is_lane_saturated(class)
+                    && !self.lanes.is_ramping(class, self.pacing.get_granted_bytes()),
                 ..voter.map_or_else(LaneStatus::default, |voter| self.lanes.build_status(voter, class))
             })
         })

@@ -5,6 +5,7 @@ use crate::{
     Settings,
     data_path::{
         lanes::{MIN_CREDIT_BYTES, Quorums},
+        load_meter::{LoadLimits, LoadMeter},
         timing::Timing,
         window::Window,
     },
@@ -12,10 +13,8 @@ use crate::{
 
 /// The credit stops growing when a prepare certificate takes this much longer than a round trip.
 const TARGET_QUEUE_US: u64 = 40_000;
-/// A voter whose own credit is this many times the least one expects more than the least from the leader.
-const WITHHELD_CREDIT_COUNT: u64 = 16;
-/// With more lanes, the least credit can fill a slow link, and a correct leader may stay there.
-const MAX_SMALL_VOTER_COUNT: u64 = 12;
+/// A voter whose own credit is this many times the granted one expects more from the leader.
+const WITHHELD_CREDIT_FACTOR: u64 = 8;
 /// From this round trip on, waiting for each certificate costs more than overlapping blocks does.
 pub(crate) const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
 /// A block costs each node time in proportion to the voters. See journal/routing.md.
@@ -37,7 +36,8 @@ const VOTERS_PER_OVERLAPPING_BLOCK: u64 = 400;
 
 #[derive(Debug)]
 pub(crate) struct Pacing {
-    voter_count: u64,
+    quorums: Quorums,
+    load: LoadMeter,
     has_lanes: bool,
     credit: Window,
     block_rate: Window,
@@ -47,16 +47,19 @@ pub(crate) struct Pacing {
     granted_bytes: u64,
     last_prepare_us: u64,
     smoothed_prepare_us: u64,
+    /// Inbound and outbound together.
+    smoothed_link_queue_us: u64,
     last_block_bytes: usize,
     smoothed_block_bytes: u64,
 }
 
 impl Pacing {
     pub fn new(quorums: Quorums, has_lanes: bool) -> Self {
-        let max_bytes = quorums.compute_max_credit_bytes();
+        let max_bytes = quorums.compute_max_credit_bytes(0);
         let credit = Window::new(MIN_CREDIT_BYTES, max_bytes / 4, max_bytes);
         Self {
-            voter_count: quorums.voter_count as u64,
+            quorums,
+            load: LoadMeter::default(),
             has_lanes,
             granted_bytes: credit.get_size(),
             credit,
@@ -65,6 +68,7 @@ impl Pacing {
             is_congested: false,
             last_prepare_us: 0,
             smoothed_prepare_us: 0,
+            smoothed_link_queue_us: 0,
             last_block_bytes: 0,
         }
     }
@@ -74,24 +78,33 @@ impl Pacing {
         if has_lanes != self.has_lanes {
             *self = Self::new(quorums, has_lanes);
         }
-        self.voter_count = quorums.voter_count as u64;
+        self.quorums = quorums;
+    }
+
+    fn get_voter_count(&self) -> u64 {
+        self.quorums.voter_count as u64
     }
 
     pub fn get_credit_bytes(&self) -> u64 {
         self.credit.get_size()
     }
 
+    pub fn compute_limits(&self) -> LoadLimits {
+        self.load.compute_limits(self.quorums)
+    }
+
     pub fn get_granted_bytes(&self) -> u64 {
         self.granted_bytes
     }
 
-    /// Returns true if the leader grants about the least credit, although neither this node's certificates nor most
-    /// of its links show a queue. The leader then delays its own cuts, or has the slowest link.
-    pub fn is_credit_withheld(&self, timing: &Timing) -> bool {
-        self.voter_count <= MAX_SMALL_VOTER_COUNT
-            && self.granted_bytes <= 2 * MIN_CREDIT_BYTES
-            && self.credit.get_size() >= WITHHELD_CREDIT_COUNT * MIN_CREDIT_BYTES
-            && timing.inbound_queue_us + timing.outbound_queue_us < TARGET_QUEUE_US / 4
+    /// Returns true if the leader's grant limits a lane whose send window is `window_bytes`, although neither this
+    /// node's certificates nor most of its links show a queue. The leader then delays its own cuts, or has the slowest
+    /// link. Where the least credit fills the links, the send window is below it.
+    pub fn is_credit_withheld(&self, window_bytes: u64, timing: &Timing) -> bool {
+        self.credit.get_size() >= WITHHELD_CREDIT_FACTOR * self.granted_bytes
+            && window_bytes >= self.granted_bytes
+            && self.smoothed_prepare_us < timing.round_trip_us + TARGET_QUEUE_US / 4
+            && self.smoothed_link_queue_us < TARGET_QUEUE_US / 4
     }
 
     pub fn set_congested(&mut self, is_congested: bool) {
@@ -106,7 +119,11 @@ impl Pacing {
         self.smoothed_prepare_us
     }
 
-    pub fn record_prepared_block(&mut self, wait_us: u64, byte_count: usize) {
+    pub fn record_prepared_block(&mut self, wait_us: u64, byte_count: usize, timing: &Timing) {
+        self.smoothed_link_queue_us =
+            (15 * self.smoothed_link_queue_us + timing.inbound_queue_us + timing.outbound_queue_us) / 16;
+        self.load.record_block(byte_count as u64, timing.now_us);
+        self.credit.set_max(self.compute_limits().max_credit_bytes);
         (self.last_prepare_us, self.last_block_bytes) = (wait_us, byte_count);
         self.smoothed_block_bytes = (3 * self.smoothed_block_bytes + byte_count as u64) / 4;
         self.smoothed_prepare_us = (7 * self.smoothed_prepare_us + wait_us) / 8;
@@ -119,7 +136,8 @@ impl Pacing {
             self.credit.mark_limiting();
             let queue_us = wait_us.saturating_sub(timing.round_trip_us);
             self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US);
-            let is_efficient = self.smoothed_block_bytes >= EFFICIENT_BYTES_PER_VOTER * self.voter_count;
+            let is_efficient =
+                self.smoothed_block_bytes >= EFFICIENT_BYTES_PER_VOTER * self.get_voter_count();
             let link_queue_us = match (is_efficient, self.is_congested) {
                 (true, _) => 0,
                 (false, true) => timing.inbound_queue_us.max(timing.outbound_queue_us),
@@ -133,7 +151,7 @@ impl Pacing {
 
     /// Returns the least time between two blocks.
     pub fn choose_interval_us(&self, settings: &Settings, timing: &Timing) -> u64 {
-        let mut interval_us = INTERVAL_PER_VOTER_US * self.voter_count;
+        let mut interval_us = INTERVAL_PER_VOTER_US * self.get_voter_count();
         if self.has_lanes && timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US {
             // Bursts lengthen the prepare time, so only a queue on the link may lengthen the interval much.
             let max_us = timing.inbound_queue_us.max(timing.round_trip_us / 2);
@@ -150,7 +168,7 @@ impl Pacing {
         let depth = match self.has_lanes {
             true if timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US => WIDE_AREA_DEPTH,
             true if self.last_block_bytes >= LARGE_BLOCK_BYTES => LARGE_BLOCK_DEPTH,
-            _ => 1 + self.voter_count / VOTERS_PER_OVERLAPPING_BLOCK,
+            _ => 1 + self.get_voter_count() / VOTERS_PER_OVERLAPPING_BLOCK,
         };
         settings.window.unwrap_or(depth).max(1)
     }

@@ -102,13 +102,13 @@ impl<S: Store> Replica<S> {
     }
 
     /// Returns how long the leader has withheld the credit that this node's backlog needs. The least credit keeps
-    /// every timer quiet, and leaves the links of a small cluster idle.
+    /// every timer quiet, and can leave the links idle.
     fn measure_credit_wait_us(&mut self) -> u64 {
         let timing = self.get_timing();
         let is_withheld = !self.is_leader()
             && self.lanes.is_active()
             && self.outbox.has_backlog(SizeClass::Small)
-            && self.pacing.is_credit_withheld(&timing);
+            && self.pacing.is_credit_withheld(self.lanes.get_window_bytes(SizeClass::Small), &timing);
         let since_us = &mut self.view.credit_withheld_since_us;
         *since_us = is_withheld.then(|| since_us.unwrap_or(timing.now_us));
         // A correct leader needs a few round trips to restore its credit after a pause.

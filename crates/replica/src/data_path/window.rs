@@ -5,6 +5,11 @@
 const GAIN_PERMILLE: i64 = 100;
 /// Until the delay has first reached half its target, a step is this many times as large.
 const START_FACTOR: i64 = 3;
+/// With a delay of at most 15% of the target, a ramping window adds this many times its size, and stays below the target.
+const RAMP_ERROR_PERMILLE: i64 = 850;
+const RAMP_FACTOR: u64 = 3;
+/// No ramp follows half the target delay for this long, because a full link has samples without a delay too.
+const RAMP_PAUSE_US: u64 = 1_000_000;
 /// Two steps in a round trip overshoot by a fifth at most before the delay shows them.
 const STEPS_PER_ROUND_TRIP: u64 = 2;
 const MIN_STEP_US: u64 = 3_000;
@@ -21,16 +26,52 @@ pub(crate) struct Window {
     /// The most that the next step may add.
     max_growth: u64,
     is_starting: bool,
+    can_ramp: bool,
+    was_full: bool,
+    is_delay_negligible: bool,
+    next_ramp_us: u64,
 }
 
 impl Window {
     pub fn new(min: u64, initial: u64, max: u64) -> Self {
         assert!(min <= initial && initial <= max, "the sizes {min}, {initial} and {max} do not ascend");
-        Self { size: initial, min, initial, max, next_step_us: 0, max_growth: 0, is_starting: true }
+        Self {
+            size: initial,
+            min,
+            initial,
+            max,
+            next_step_us: 0,
+            max_growth: 0,
+            is_starting: true,
+            can_ramp: false,
+            was_full: false,
+            is_delay_negligible: true,
+            next_ramp_us: 0,
+        }
+    }
+
+    /// For a window whose growth is bound to acknowledgments, which arrive together with the delay that they had.
+    pub fn with_ramp(self, can_ramp: bool) -> Self {
+        Self { can_ramp, ..self }
+    }
+
+    /// A window that is partly used paces its bytes, so their delay says nothing about a multiple of it.
+    pub fn mark_full(&mut self) {
+        self.was_full = true;
+    }
+
+    /// Returns true if the window multiplies as soon as it has been full.
+    pub fn is_ramping(&self) -> bool {
+        self.can_ramp && self.is_delay_negligible && self.size < self.max
     }
 
     pub fn get_size(&self) -> u64 {
         self.size
+    }
+
+    pub fn set_max(&mut self, max: u64) {
+        self.max = max.max(self.initial);
+        self.size = self.size.min(self.max);
     }
 
     /// Allows the next step to grow the window.
@@ -51,7 +92,13 @@ impl Window {
         let error_permille = 1000 - (1000 * delay_us.min(2 * target_us) / target_us.max(1)) as i64;
         self.is_starting &= error_permille > 500;
         let max_growth = std::mem::take(&mut self.max_growth);
-        if max_growth > 0 || error_permille < 0 {
+        if error_permille <= 500 {
+            self.next_ramp_us = now_us + RAMP_PAUSE_US;
+        }
+        self.is_delay_negligible = error_permille >= RAMP_ERROR_PERMILLE && now_us >= self.next_ramp_us;
+        if max_growth > 0 && std::mem::take(&mut self.was_full) && self.is_ramping() {
+            self.size = self.max.min(self.size + RAMP_FACTOR * self.size.min(max_growth));
+        } else if max_growth > 0 || error_permille < 0 {
             let gain_permille = GAIN_PERMILLE * if self.is_starting { START_FACTOR } else { 1 };
             let change = self.size as i64 * gain_permille * error_permille / 1_000_000;
             self.size =
@@ -87,6 +134,26 @@ mod tests {
                 window.adjust(index * 10_000, 40_000, delay_us, 10_000);
             }
             assert_eq!(window.get_size(), expected, "{delay_us} {is_limiting} {step_count}");
+        }
+    }
+
+    #[test]
+    fn a_window_ramps_only_by_what_was_used_without_delay() {
+        // The delay against a target of 10 ms, the acknowledged bytes, the maximum, and the expected size.
+        for (delay_us, used_bytes, max, expected) in [
+            (1_500, 10_000, 50_000, 40_000),
+            (1_500, 50_000, 50_000, 40_000),
+            (0, 1_000, 50_000, 13_000),
+            (0, 0, 50_000, 10_000),
+            (0, 10_000, 20_000, 20_000),
+            (2_000, 10_000, 50_000, 12_400),
+        ] {
+            let mut window = Window::new(2_000, 10_000, 10_000).with_ramp(true);
+            window.set_max(max);
+            window.allow_growth(used_bytes);
+            window.mark_full();
+            window.adjust(0, 40_000, delay_us, 10_000);
+            assert_eq!(window.get_size(), expected, "{delay_us} {used_bytes} {max}");
         }
     }
 }

@@ -151,6 +151,7 @@ impl<S: Store> Replica<S> {
         }
         let limits = CutLimits {
             credit_bytes: self.pacing.get_credit_bytes(),
+            optimistic_bytes: self.pacing.compute_limits().optimistic_bytes,
             // With small blocks, each copy of a committed batch would otherwise take a block of its own.
             block_bytes: block_bytes.max(MAX_SKIP_ALLOWANCE_BYTES.min(2 * self.view.last_skipped_bytes))
                 as u64,

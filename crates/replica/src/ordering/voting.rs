@@ -267,8 +267,8 @@ impl<S: Store> Replica<S> {
         if let Some(block) = self.chain.find_block(key) {
             self.latency.record_event(key, BlockEvent::Prepared, self.now.monotonic_us);
             let wait_us = self.now.monotonic_us - block.received_us;
-            self.pacing.record_prepared_block(wait_us, block.byte_count);
             let timing = self.get_timing();
+            self.pacing.record_prepared_block(wait_us, block.byte_count, &timing);
             self.pacing.adjust_credit(0, &timing);
             let sent_bytes =
                 block.byte_count.saturating_sub(self.staging.count_proposed_bytes(certificate.header.height));

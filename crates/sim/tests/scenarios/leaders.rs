@@ -223,8 +223,7 @@ fn a_leader_that_grants_the_least_credit_on_idle_links_is_replaced() -> TestResu
 
 /// See journal/bugs/least-credit-on-idle-links.md.
 #[test]
-#[should_panic(expected = "the slow leader limits the rate")]
-fn known_issue_a_leader_limits_all_lanes_to_the_least_credit() {
+fn a_leader_cannot_limit_many_lanes_to_the_least_credit() {
     let options = LoadOptions {
         voter_count: 13,
         batches_per_s: 500,

@@ -28,6 +28,25 @@ fn peak_load_settles_on_100_mbit_links_without_a_view_change() -> TestResult {
     Ok(())
 }
 
+/// 22 MB a second on 13 voters are as much for each lane as 100,000 usual batches on 31.
+#[test]
+fn a_sudden_high_load_from_few_banks_is_not_refused() -> TestResult {
+    let report = run_load(&LoadOptions {
+        voter_count: 13,
+        link_mbit_s: Some(2_000),
+        processor_cost_percent: 10,
+        batches_per_s: 4_000,
+        transfer_count: 32,
+        has_long_references: true,
+        skew: 2.0,
+        duration_s: 1,
+        ..build_options()
+    })?;
+    assert_eq!(report.total.receipt_count, report.total.submitted_count, "{report}");
+    assert_eq!(report.view_change_count, 0, "{report}");
+    Ok(())
+}
+
 #[test]
 fn peak_load_on_10_mbit_links_commits_in_every_second() -> TestResult {
     let report = run_load(&LoadOptions { link_mbit_s: Some(10), duration_s: 6, ..build_options() })?;

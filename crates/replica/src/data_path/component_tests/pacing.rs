@@ -10,7 +10,7 @@ use crate::{
 
 fn adjust_repeatedly(pacing: &mut Pacing, prepare_us: u64, block_bytes: usize) {
     for step in 0..200 {
-        pacing.record_prepared_block(prepare_us, block_bytes);
+        pacing.record_prepared_block(prepare_us, block_bytes, &build_timing(0));
         pacing.adjust_credit(0, &build_timing(step * 200_000));
     }
 }
@@ -20,7 +20,7 @@ fn the_credit_follows_the_prepare_time_within_its_limits() {
     let initial_bytes = [false, true].map(|has_lanes| Pacing::new(QUORUMS, has_lanes).get_credit_bytes());
     // Whether there are lanes, the prepare time and the size of blocks, and the expected credit.
     for (has_lanes, prepare_us, block_bytes, expected) in [
-        (true, 30_000, 0, QUORUMS.compute_max_credit_bytes()),
+        (true, 30_000, 0, QUORUMS.compute_max_credit_bytes(0)),
         (true, 70_000, 0, initial_bytes[1]),
         (true, 150_000, 0, MIN_CREDIT_BYTES),
         (false, 150_000, 0, initial_bytes[0]),
@@ -93,7 +93,7 @@ fn blocks_overlap_on_a_wide_area_or_if_they_are_large() {
         (true, 30_000, 0, Some(0), 1),
     ] {
         let mut pacing = Pacing::new(QUORUMS, has_lanes);
-        pacing.record_prepared_block(0, block_bytes);
+        pacing.record_prepared_block(0, block_bytes, &build_timing(0));
         let (settings, timing) =
             (Settings { window, ..Settings::default() }, Timing { round_trip_us, ..build_timing(0) });
         assert_eq!(

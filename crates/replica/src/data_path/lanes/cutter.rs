@@ -8,11 +8,12 @@ use super::{
 };
 use crate::{
     Acknowledgments, LaneId, LaneRange, SizeClass,
-    data_path::timing::{Timing, select_reached_value},
+    data_path::{
+        load_meter::MIN_OPTIMISTIC_BYTES,
+        timing::{Timing, select_reached_value},
+    },
 };
 
-/// What is proposed of a prompt lane before a quorum holds it. It saves one message delay.
-const OPTIMISTIC_BYTES: u64 = 16 << 10;
 /// A lane is not prompt once its acknowledgments take this much longer than a round trip.
 const PROMPT_MARGIN_US: u64 = 40_000;
 const LATE_PENALTY_US: u64 = 250_000;
@@ -46,6 +47,7 @@ struct LaneState {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CutLimits {
     pub credit_bytes: u64,
+    pub optimistic_bytes: u64,
     pub block_bytes: u64,
     pub prepare_us: u64,
     /// Acknowledgments go to this node only from here on.
@@ -113,7 +115,7 @@ impl Cutter {
     /// Runs for a range that more than f voters have pulled from this node, once for each further voter.
     pub fn penalize_owner(&mut self, range: &LaneRange, now_us: u64) {
         if let Some(state) = self.states.get_mut(range.lane.get_index()) {
-            let byte_count = range.length.min(OPTIMISTIC_BYTES);
+            let byte_count = range.length.min(MIN_OPTIMISTIC_BYTES);
             state.prompt_from_us = state.prompt_from_us.max(now_us) + PENALTY_US_PER_PULLED_BYTE * byte_count;
         }
     }
@@ -146,7 +148,8 @@ impl Cutter {
         match LaneId::from_index(index).class {
             SizeClass::Small if timing.now_us >= state.prompt_from_us => {
                 // A credit at its least shows full links, on which a pull only adds a copy.
-                quorum_end + OPTIMISTIC_BYTES.min(limits.credit_bytes.saturating_sub(super::MIN_CREDIT_BYTES))
+                quorum_end
+                    + limits.optimistic_bytes.min(limits.credit_bytes.saturating_sub(super::MIN_CREDIT_BYTES))
             }
             SizeClass::Large if self.is_lane_paused(index, limits, timing) => 0,
             _ => quorum_end,

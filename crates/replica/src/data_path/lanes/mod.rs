@@ -34,8 +34,8 @@ use crate::{
 pub(crate) const MAX_LARGE_BATCH_BYTES: usize = 2 << 20;
 /// An owner may always have this much beyond its ordered end, and the leader must order at this pace.
 pub(crate) const MIN_CREDIT_BYTES: u64 = 8 << 10;
-/// The limit for the credits of all lanes together.
-const MAX_TOTAL_BYTES: u64 = 8 << 20;
+/// The limit for the credits of all lanes together follows the ledger's rate, between these bounds.
+const MAX_TOTAL_BYTES: std::ops::RangeInclusive<u64> = 8 << 20..=32 << 20;
 /// An owner has at most this many times the largest credit uncommitted, and a receiver keeps twice that.
 const UNRESOLVED_CREDIT_COUNT: u64 = 4;
 /// Takes a thread about a millisecond.
@@ -65,13 +65,11 @@ impl From<&Membership> for Quorums {
 }
 
 impl Quorums {
-    /// Returns the largest credit, which is also the largest send window.
-    pub fn compute_max_credit_bytes(&self) -> u64 {
-        (MAX_TOTAL_BYTES / self.voter_count as u64).clamp(128 << 10, 1 << 20)
-    }
-
-    fn compute_max_unresolved_bytes(&self, class: SizeClass) -> u64 {
-        UNRESOLVED_CREDIT_COUNT * self.compute_max_credit_bytes() + get_max_batch_bytes(class) as u64
+    /// Returns the largest credit, which is also the largest send window, if the load needs `total_bytes` in all lanes.
+    pub fn compute_max_credit_bytes(&self, total_bytes: u64) -> u64 {
+        let [idle_bytes, loaded_bytes] = [*MAX_TOTAL_BYTES.start(), total_bytes.min(*MAX_TOTAL_BYTES.end())]
+            .map(|bytes| bytes / self.voter_count as u64);
+        idle_bytes.clamp(128 << 10, 1 << 20).max(loaded_bytes)
     }
 }
 
@@ -106,6 +104,7 @@ pub(crate) struct RangeContent {
 pub(crate) struct Lanes {
     epoch: u64,
     quorums: Quorums,
+    max_credit_bytes: u64,
     /// Empty if the epoch has no lanes, or this node is no voter in it.
     lanes: Vec<Lane>,
     /// By index, the restarted lanes that had unused bytes, and when they were replaced.
@@ -130,6 +129,7 @@ impl Lanes {
         let mut lanes = Self {
             epoch,
             quorums,
+            max_credit_bytes: quorums.compute_max_credit_bytes(0),
             lanes: (0..lane_count).map(|_| Lane::new(0, Hash::ZERO, generation)).collect(),
             replaced: BTreeMap::new(),
             own_index: own_index.unwrap_or(0),
@@ -152,6 +152,15 @@ impl Lanes {
 
     pub fn is_active(&self) -> bool {
         !self.lanes.is_empty()
+    }
+
+    pub fn set_max_credit_bytes(&mut self, max_bytes: u64) {
+        self.max_credit_bytes = max_bytes;
+        self.senders.iter_mut().for_each(|sender| sender.set_max_window_bytes(max_bytes));
+    }
+
+    fn compute_max_unresolved_bytes(&self, class: SizeClass) -> u64 {
+        UNRESOLVED_CREDIT_COUNT * self.max_credit_bytes + get_max_batch_bytes(class) as u64
     }
 
     fn get_own_lane(&self, class: SizeClass) -> &Lane {
@@ -199,6 +208,7 @@ impl Lanes {
     /// Returns the new bytes, and those that the owner has abandoned unused.
     pub fn receive_data(&mut self, owner: usize, data: &LaneData, now_us: u64) -> (usize, u64) {
         let (index, mut abandoned_bytes) = (LaneId::new(owner, data.class).get_index(), 0);
+        let max_bytes = 2 * self.compute_max_unresolved_bytes(data.class);
         let Some(lane) = self.lanes.get_mut(index).filter(|_| data.start < MAX_POSITION) else {
             return (0, 0);
         };
@@ -213,7 +223,7 @@ impl Lanes {
             );
             self.replaced.extend((abandoned_bytes > 0).then_some((index, (previous, now_us))));
         }
-        (lane.receive_data(data, 2 * self.quorums.compute_max_unresolved_bytes(data.class)), abandoned_bytes)
+        (lane.receive_data(data, max_bytes), abandoned_bytes)
     }
 
     /// Returns false for ranges that no correct leader names, whose lookup alone would be costly.
@@ -323,12 +333,20 @@ impl Lanes {
         self.senders.get(class as usize).map_or(0, Sender::get_window_bytes)
     }
 
+    /// Returns true if only a send window that is about to multiply can limit the own lane.
+    pub fn is_ramping(&self, class: SizeClass, credit_bytes: u64) -> bool {
+        self.list_own_lanes().nth(class as usize).is_some_and(|(sender, lane)| {
+            sender.is_window_ramping()
+                && lane.get_received_end() < lane.get_ordered_end() + credit_bytes.max(MIN_CREDIT_BYTES)
+        })
+    }
+
     /// Returns true if the send window and `credit_bytes` allow one more batch in the own lane.
     pub fn has_capacity(&self, class: SizeClass, credit_bytes: u64) -> bool {
         self.list_own_lanes().nth(class as usize).is_some_and(|(sender, lane)| {
             let max_end = (sender.get_quorum_end(lane) + sender.get_window_bytes())
                 .min(lane.get_ordered_end() + credit_bytes.max(MIN_CREDIT_BYTES))
-                .min(lane.get_start() + UNRESOLVED_CREDIT_COUNT * self.quorums.compute_max_credit_bytes());
+                .min(lane.get_start() + UNRESOLVED_CREDIT_COUNT * self.max_credit_bytes);
             lane.get_received_end() < max_end
         })
     }
@@ -494,7 +512,7 @@ impl Lanes {
         }
         for RangeContent { range, .. } in contents {
             self.parking.remove_record((range.lane, range.get_end()));
-            let max_bytes = self.quorums.compute_max_unresolved_bytes(range.lane.class);
+            let max_bytes = self.compute_max_unresolved_bytes(range.lane.class);
             self.lanes
                 .get_mut(range.lane.get_index())
                 .into_iter()

@@ -77,7 +77,8 @@ impl Sender {
             bytes_start: start,
             cursors: vec![Cursor::default(); quorums.voter_count],
             own_index,
-            window: Window::new(min_bytes, initial_bytes, quorums.compute_max_credit_bytes()),
+            window: Window::new(min_bytes, initial_bytes, quorums.compute_max_credit_bytes(0))
+                .with_ramp(class == SizeClass::Small),
             quorum_end: start,
             counted_end: start,
             progress_us: 0,
@@ -98,6 +99,14 @@ impl Sender {
         self.window.get_size()
     }
 
+    pub fn is_window_ramping(&self) -> bool {
+        self.window.is_ramping()
+    }
+
+    pub fn set_max_window_bytes(&mut self, max_bytes: u64) {
+        self.window.set_max(max_bytes);
+    }
+
     pub fn adjust_window(&mut self, lane: &Lane, interval_us: u64, timing: &Timing) {
         // Only acknowledged bytes say anything about the delay at this size.
         let quorum_end = self.get_quorum_end(lane);
@@ -107,6 +116,9 @@ impl Sender {
         }
         if 2 * (self.get_end() - quorum_end + acknowledged_bytes) >= self.window.get_size() {
             self.window.allow_growth(acknowledged_bytes);
+        }
+        if self.get_end() - quorum_end >= self.window.get_size() {
+            self.window.mark_full();
         }
         // A packet leaves once in each block interval, and its own bytes are no standing queue.
         let target_us =

@@ -7,8 +7,13 @@ use crate::data_path::component_tests::support::*;
 const OWNER: usize = 0;
 const LEADER: usize = 1;
 const SALT: Hash = Hash([9; 32]);
-const LIMITS: CutLimits =
-    CutLimits { credit_bytes: 1 << 20, block_bytes: 1 << 20, prepare_us: 30_000, view_started_us: 0 };
+const LIMITS: CutLimits = CutLimits {
+    credit_bytes: 1 << 20,
+    optimistic_bytes: 16 << 10,
+    block_bytes: 1 << 20,
+    prepare_us: 30_000,
+    view_started_us: 0,
+};
 
 fn build_lanes(own_index: usize) -> Lanes {
     Lanes::new(0, QUORUMS, Some(own_index), Hash([own_index as u8 + 1; 32]))
@@ -182,7 +187,7 @@ fn a_restart_counts_as_waste_only_for_bytes_that_no_block_has_used() {
 #[test]
 fn a_lane_that_ignores_its_credit_is_held_only_up_to_a_limit() {
     let (mut lanes, mut data) = (build_lanes(LEADER), build_data(&build_batches("a", 10_000)));
-    let max_bytes = 2 * QUORUMS.compute_max_unresolved_bytes(SizeClass::Large);
+    let max_bytes = 2 * lanes.compute_max_unresolved_bytes(SizeClass::Large);
     let (mut sent_bytes, mut taken_bytes) = (0, 0);
     while sent_bytes < max_bytes + (1 << 20) {
         taken_bytes += receive_data(&mut lanes, &data).0 as u64;

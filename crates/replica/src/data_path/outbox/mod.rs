@@ -82,6 +82,8 @@ struct ClassState {
 #[derive(Debug)]
 pub(crate) struct Outbox {
     own_bank: BankId,
+    /// See `LoadLimits::origin_bytes`.
+    load_bytes: u64,
     entries: Entries,
     classes: [ClassState; 2],
     carriers: Carriers,
@@ -120,6 +122,7 @@ impl Outbox {
         let (entries, classes, carriers) = Default::default();
         Self {
             own_bank,
+            load_bytes: 0,
             entries,
             classes,
             carriers,
@@ -230,7 +233,6 @@ impl Outbox {
     /// A limit may be exceeded by one batch, so that the largest fits.
     pub fn has_capacity(&self, batch: &SignedBatch, lacks_predecessor: bool) -> bool {
         let (class, bank) = (SizeClass::from_batch(batch), batch.debtor);
-        let max_bytes = if bank == self.own_bank { MAX_OWN_BYTES } else { MAX_OTHER_BYTES }[class as usize];
         let Some(debtor) = self.entries.get_debtors().get(&bank) else { return true };
         // Batches that all wait for this one would never make room for it.
         if !lacks_predecessor && debtor.active_counts[class as usize] == 0 && self.has_successors(batch) {
@@ -238,8 +240,17 @@ impl Outbox {
         }
         // The refusal of one link would end the rest of its chain, and no other node could order it sooner.
         let is_link = || lacks_predecessor || self.has_successors(batch);
-        debtor.byte_counts[class as usize] < max_bytes
+        self.is_within_byte_limit(bank, class, debtor.byte_counts[class as usize])
             && (self.measure_backlog_age_us(class, bank) < MAX_ADMISSION_WAIT_US[class as usize] || is_link())
+    }
+
+    /// A large bank whose own node is down needs more than `MAX_OTHER_BYTES` at a high load.
+    fn is_within_byte_limit(&self, bank: BankId, class: SizeClass, byte_count: usize) -> bool {
+        let own_bytes = MAX_OWN_BYTES[class as usize];
+        byte_count < if bank == self.own_bank { own_bytes } else { MAX_OTHER_BYTES[class as usize] }
+            || (class == SizeClass::Small
+                && byte_count < own_bytes.min(self.load_bytes as usize)
+                && self.get_byte_count() < 2 * own_bytes)
     }
 
     fn has_successors(&self, batch: &SignedBatch) -> bool {
@@ -383,6 +394,10 @@ impl Outbox {
         (self.has_lanes, self.view_timeout_us) = (has_lanes, Some(view_timeout_us));
     }
 
+    pub fn set_load_bytes(&mut self, byte_count: u64) {
+        self.load_bytes = byte_count;
+    }
+
     /// Returns the route through the own lane.
     pub fn build_own_route(&self, class: SizeClass, grant_bytes: u64, is_saturated: bool) -> Route {
         self.carriers.build_own_route(self.own_bank, class, grant_bytes, is_saturated)
@@ -473,7 +488,7 @@ impl Outbox {
 
     /// The window shrinks only with commits. By then, the windows of all origins hold many seconds of a slow link.
     fn compute_handoff_limit_bytes(&self, now_us: u64) -> u64 {
-        let window_bytes = self.handoff_window.get_byte_count();
+        let window_bytes = self.handoff_window.get_byte_count().max(self.load_bytes);
         match self.is_congested(now_us) {
             true => window_bytes.min(MIN_CONGESTED_HANDOFF_BYTES + self.count_recent_handoff_bytes(now_us)),
             false => window_bytes,

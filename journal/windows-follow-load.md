@@ -1,0 +1,29 @@
+# Windows that follow the load
+
+**Problem.** The budgets of the lanes had fixed ceilings and first sizes, chosen for links of 10 to 100 Mbit/s. Simulated, 31 voters refused 12 to 45% of the first second of 100,000 batches/s on idle links, and then
+needed two more seconds. On 31 machines a batch took 119 ms to reach a proposal at 40,000 batches/s, while the machines were 73% idle ([where-time-goes.md](where-time-goes.md)).
+
+**Method.** `load --long-references --transfers 32 --processor-cost 10 --rate 10000`: a tenth of the batches, ten times as large, which are the bytes of 100,000 batches of ten transfers a second. 31 voters on five sites, from an idle ledger. Single runs. Latency is p50 / p99 in ms.
+
+## Decision
+
+Fixed larger sizes carry the load, but are what floods and withheld ranges exploit. So every ceiling is a multiple of the ledger's recent peak rate ([table](../docs/protocol.md#flow-control)). Each voter has received those bytes itself.
+Below about 20 Mbit/s of batches no ceiling rises, so slow links and attacks at peak load meet the old limits.
+
+| Step | 45% from one bank, 2 Gbit/s: refused in the first second; its latency; the next second's |
+|---|---|
+| 0.4.0 | 4,437; 188 / 908; 133 / 434, and 1,197 refused in the third |
+| Ceilings follow the rate; the send window doubles in each step without delay | 2,268; 114 / 667; 97 / 129 |
+| The same with the optimistic range fixed at 16 KiB | 2,192; 132 / 681; 113 / 146 |
+| The window quadruples, and a lane that only waits for that reports no queue | 0; 115 / 369; 98 / 138 |
+
+The last row's second half mattered most. Every lane is full in its first round trip, origins remember a queue for 500 ms, and while most lanes have one an origin hands off only what it committed in the last second.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| A ramp whenever one step has no delay | A full link has such samples too: 13 voters in overload on 10 Mbit/s had p50 830 instead of 670. Half the target delay now pauses it for a second. |
+| A ramp for a window that is half used | Paced bytes meet no queue at any rate below the link's. A chain on 10 Mbit/s had 2,154 skipped batches, above its test's limit. The window must have been full. |
+| Four times the allowance, twice the handoff limit, and a larger first grant | 1,900 refused instead of 2,268: they were not the limit |
+| An optimistic range of 100 ms of the mean lane, on 1 Gbit/s | 624 pulls in 3 s, and the leader sent 127 Mbit/s of answers. 50 ms had half the pulls and the same latency. |
