@@ -22,6 +22,8 @@ use crate::{
 pub struct ExecutedBlock {
     pub ledger: Ledger,
     pub entries: Vec<ExecutedEntry>,
+    /// The interior nodes of the history's tree that the entries complete, in post-order.
+    pub tree_nodes: Vec<Hash>,
     /// The block's writes to the duplicate table.
     pub records: Arc<BatchRecords>,
     /// True if an entry is a conflict that [`Execution::apply_item`] refuses as a retry. A voter votes
@@ -43,6 +45,7 @@ impl Execution {
         let block = ExecutedBlock {
             ledger: parent.clone(),
             entries: Vec::new(),
+            tree_nodes: Vec::new(),
             records: Arc::default(),
             has_displaced_retry: false,
         };
@@ -179,10 +182,11 @@ impl Execution {
     }
 
     fn append_entry(&mut self, body: EntryBody, previous: Option<BatchRecord>) {
-        let (ExecutedBlock { ledger, entries, .. }, records) = (&mut self.block, &mut self.records);
+        let (ExecutedBlock { ledger, entries, tree_nodes, .. }, records) =
+            (&mut self.block, &mut self.records);
         let entry = Entry { epoch: ledger.membership.get_epoch(), time_ms: ledger.time_ms, body };
         let executed = ExecutedEntry::new(entry, ledger.get_size(), previous);
-        ledger.frontier.push(executed.leaf_hash);
+        ledger.frontier.push_and_visit(executed.leaf_hash, |node| tree_nodes.push(node));
         records.batches.extend(executed.index_updates.into_iter().flatten());
         entries.push(executed);
     }

@@ -248,6 +248,11 @@ impl Driver {
                     .as_ref()
                     .expect("min_execution_job_bytes is set only with an executor")
                     .submit_job(job),
+                (Output::Release(value), _) => {
+                    if let Some(executor) = executor {
+                        executor.release_memory(value, pool)
+                    }
+                }
                 (Output::Members(members), _) => newest_members = Some(members),
             }
         }

@@ -1,6 +1,6 @@
 //! The values that cross the boundary between the replica and its driver.
 
-use std::sync::Arc;
+use std::{any::Any, sync::Arc};
 
 use meridel_types::{
     BankId, Genesis, MemberRecord, SecretKey, VotingKeyHandle,
@@ -43,6 +43,8 @@ pub enum Output {
     /// The driver runs these jobs in order on any thread, and passes their results to `Replica::handle_executed`
     /// in order. At most 16 are outstanding.
     Execute(Box<ExecutionJob>),
+    /// The driver drops this on any thread. Freeing a large block takes a millisecond.
+    Release(Arc<dyn Any + Send + Sync>),
     /// The banks to connect to and to accept, at the start, after each epoch boundary, and while one is overdue.
     Members(Arc<Vec<MemberRecord>>),
 }

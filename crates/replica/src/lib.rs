@@ -2,6 +2,7 @@
 
 mod data_path;
 mod execution;
+mod hash_multimap;
 mod interface;
 mod jobs;
 mod message;

@@ -529,6 +529,7 @@ impl Cluster {
                 self.schedule_input(time_us, node, Input::Verify(job));
             }
             Output::Execute(job) => self.schedule_job_step(node, Input::Execute(job)),
+            Output::Release(_) => {}
             Output::Members(members) => {
                 let mut is_member = vec![false; self.config.get_bank_count()];
                 for record in members.iter() {

@@ -9,8 +9,8 @@ use std::{
 };
 
 use meridel_replica::{
-    Checkpoint, DuplicateTable, EncodedEntries, Recovered, RepairStep, StoreError, StoredRange, SyncId,
-    TableReader, WriteAheadLog,
+    Checkpoint, DuplicateTable, EncodedEntries, RecordEncoder, Recovered, RepairStep, StoreError,
+    StoredRange, SyncId, TableReader, WriteAheadLog,
 };
 use meridel_types::{
     BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, SignedBatch, TableKeyHasher, Uetr,
@@ -286,6 +286,18 @@ impl DiskStore {
         Ok(())
     }
 
+    fn append_to_history(
+        &mut self,
+        entries: &[ExecutedEntry],
+        tree_nodes: &[Hash],
+    ) -> Result<(), StoreError> {
+        self.history.append_entries(entries, tree_nodes);
+        let byte_count: usize = entries.iter().map(|entry| entry.encoded.len()).sum();
+        let result = self.history.absorb_suffix((ABSORB_BYTES + 2 * byte_count) as u64);
+        self.ignore_missing_data(result)?;
+        self.submit_chunks(self.chunk_threshold)
+    }
+
     /// Runs a read. Damage that cannot be repaired in place fails the store for good.
     fn run_read<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<T, StoreError> {
         self.health.check()?;
@@ -353,8 +365,12 @@ impl ProofSource for DiskStore {
 
 impl WriteAheadLog for DiskStore {
     fn append_record(&mut self, record: Vec<u8>) -> Result<(), StoreError> {
+        self.append_lazy_record(record.len(), Box::new(|| record))
+    }
+
+    fn append_lazy_record(&mut self, byte_count: usize, encode: RecordEncoder) -> Result<(), StoreError> {
         self.health.check()?;
-        self.log.append(record)
+        self.log.append(byte_count, encode)
     }
 
     fn request_sync(&mut self) -> Result<SyncId, StoreError> {
@@ -408,11 +424,17 @@ impl meridel_replica::History for DiskStore {
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
         self.table_reader.check_table()?;
         self.table.apply(self.history.get_size(), entries);
-        entries.iter().for_each(|entry| self.history.append_entry(entry));
-        let byte_count: usize = entries.iter().map(|entry| entry.encoded.len()).sum();
-        let result = self.history.absorb_suffix((ABSORB_BYTES + 2 * byte_count) as u64);
-        self.ignore_missing_data(result)?;
-        self.submit_chunks(self.chunk_threshold)
+        self.append_to_history(entries, &[])
+    }
+
+    fn append_shared_entries(
+        &mut self,
+        entries: &Arc<Vec<ExecutedEntry>>,
+        tree_nodes: &[Hash],
+    ) -> Result<(), StoreError> {
+        self.table_reader.check_table()?;
+        self.table.apply_shared(self.history.get_size(), entries);
+        self.append_to_history(entries, tree_nodes)
     }
 
     fn can_skip_history(&self) -> bool {

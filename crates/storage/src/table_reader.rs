@@ -28,6 +28,11 @@ impl DiskTableReader {
         Self { table: table.clone(), health: Arc::clone(health), is_complete: Arc::new(is_complete.into()) }
     }
 
+    /// Does the work that `append_shared_entries` has left, which the next lookup would otherwise do.
+    pub fn finish_appends(&self) {
+        self.table.insert_pending_uetrs();
+    }
+
     pub(crate) fn mark_complete(&self) {
         self.is_complete.store(true, Ordering::Release);
     }

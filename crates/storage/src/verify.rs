@@ -116,7 +116,7 @@ fn verify_part(
     while position < end {
         let mut expected = Vec::new();
         add_progress(part.visit_entries(position..end, 1 << 20, |encoded| {
-            nodes.push(merkle::hash_leaf(encoded), |node| expected.extend(node.0));
+            nodes.push(merkle::hash_leaf(encoded), &mut &[][..], |node| expected.extend(node.0));
             position += 1;
             verify_entry(position - 1, &decode_entry(encoded)?)
         })?);

@@ -13,7 +13,7 @@ pub fn hash_children(left: &Hash, right: &Hash) -> Hash {
 }
 
 /// Folds the roots of adjacent subtrees, the largest first, into one root.
-fn fold_peaks(peaks: &[Hash]) -> Hash {
+pub fn fold_peaks(peaks: &[Hash]) -> Hash {
     let root = peaks.iter().rev().copied().reduce(|right, left| hash_children(&left, &right));
     root.unwrap_or_else(|| Hash::digest_parts(&[]))
 }
@@ -56,9 +56,17 @@ impl Frontier {
     }
 
     pub fn push(&mut self, leaf_hash: Hash) {
+        self.push_and_visit(leaf_hash, |_| {});
+    }
+
+    /// Passes each interior node that the leaf completes to `visit`, the lowest first.
+    pub fn push_and_visit(&mut self, leaf_hash: Hash, mut visit: impl FnMut(Hash)) {
         let kept_count = self.peaks.len() - self.size.trailing_ones() as usize;
-        let peak =
-            self.peaks.drain(kept_count..).rfold(leaf_hash, |right, left| hash_children(&left, &right));
+        let peak = self.peaks.drain(kept_count..).rfold(leaf_hash, |right, left| {
+            let node = hash_children(&left, &right);
+            visit(node);
+            node
+        });
         self.peaks.push(peak);
         self.size += 1;
     }
@@ -96,6 +104,11 @@ pub trait ProofSource {
         if size.is_power_of_two() {
             return self.get_subtree_hash(size.ilog2(), start / size);
         }
+        self.compute_edge_root(start, end)
+    }
+
+    /// Returns the root of an incomplete subtree. A source may cache these.
+    fn compute_edge_root(&self, start: u64, end: u64) -> Result<Hash, Self::Error> {
         Ok(fold_peaks(&self.get_peaks(start, end)?))
     }
 

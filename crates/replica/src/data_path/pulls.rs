@@ -72,7 +72,7 @@ impl MissingBlock {
 }
 
 #[derive(Debug)]
-struct KeptBlock {
+pub(crate) struct KeptBlock {
     key: BlockKey,
     /// With its justification.
     proposal: Arc<Proposal>,
@@ -345,24 +345,28 @@ impl Pulls {
         (requests, (deadline_us < u64::MAX).then_some(deadline_us))
     }
 
+    /// Returns the blocks that this one displaces, and their size.
     pub fn keep_block(
         &mut self,
         key: BlockKey,
         proposal: Arc<Proposal>,
         contents: Vec<RangeContent>,
         byte_count: usize,
-    ) {
+    ) -> (Vec<KeptBlock>, usize) {
         self.earned_bytes += COPY_COUNT * byte_count as u64 / self.quorums.voter_count as u64;
         // The ranges also hold the batches that the block has skipped.
         let byte_count = byte_count.max(contents.iter().map(|content| content.range.length as usize).sum());
         self.kept_bytes += byte_count;
         let contents = contents.into_iter().map(|content| (content, 0)).collect();
         self.kept.push_front(KeptBlock { key, proposal, contents, byte_count, served: Vec::new() });
+        let (mut displaced, previous_bytes) = (Vec::new(), self.kept_bytes);
         while (self.kept.len() > KEPT_BLOCK_COUNT || self.kept_bytes > KEPT_BYTES)
             && let Some(block) = self.kept.pop_back()
         {
             self.kept_bytes -= block.byte_count;
+            displaced.push(block);
         }
+        (displaced, previous_bytes - self.kept_bytes)
     }
 
     /// Returns the response to a voter, and the ranges in it that more than f others have pulled too.

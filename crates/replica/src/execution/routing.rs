@@ -1,5 +1,7 @@
 //! Routes execution jobs to the driver, and their results to the leader's or the voter's code.
 
+use std::sync::Arc;
+
 use super::{BlockInput, ExecutionResult, JobContext, JobOutcome, JobPurpose};
 use crate::{Fallible, Output, Replica, Store, jobs::TableJob, ordering::chain::BlockKey};
 
@@ -23,6 +25,14 @@ impl<S: Store> Replica<S> {
         self.count_event("execution_jobs");
         self.outputs.push(Output::Execute(TableJob::Block(job).into()));
         Ok(true)
+    }
+
+    /// Leaves the freeing of `value`, which holds `byte_count` bytes of batches, to a driver that has threads.
+    pub(crate) fn release_memory(&mut self, byte_count: usize, value: impl Send + Sync + 'static) {
+        let min_bytes = self.config.settings.min_execution_job_bytes.filter(|_| !self.log.is_replaying);
+        if min_bytes.is_some_and(|min_bytes| byte_count as u64 >= min_bytes.max(1)) {
+            self.outputs.push(Output::Release(Arc::new(value)));
+        }
     }
 
     /// Returns false if the result is stale, or the signer refuses the leader's block.

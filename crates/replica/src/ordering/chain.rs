@@ -154,13 +154,13 @@ impl Chain {
         }
     }
 
-    /// Marks the branch as logged, and returns the blocks that were not, parents first.
-    pub fn take_unlogged(&mut self, mut key: BlockKey) -> Vec<Arc<Proposal>> {
+    /// Marks the branch as logged, and returns the blocks that were not with their sizes, parents first.
+    pub fn take_unlogged(&mut self, mut key: BlockKey) -> Vec<(Arc<Proposal>, usize)> {
         let mut proposals = Vec::new();
         while let Some(block) = self.blocks.get_mut(&key).filter(|block| !block.is_logged) {
             block.is_logged = true;
             key = get_parent_key(&block.proposal.header);
-            proposals.push(Arc::clone(&block.proposal));
+            proposals.push((Arc::clone(&block.proposal), block.byte_count));
         }
         proposals.reverse();
         proposals

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use meridel_consensus::BlockRef;
-use meridel_types::{Certificate, Decision, EntryBody, EpochLink, ExecutedEntry, Halt, Verified};
+use meridel_ledger::ExecutedBlock;
+use meridel_types::{
+    Certificate, Decision, EntryBody, EpochLink, ExecutedEntry, Halt, Verified, preload_batches,
+};
 
 use crate::{
     Fallible, FatalError, MarkedBlock, Message, Output, Replica, Store,
@@ -20,16 +23,17 @@ impl<S: Store> Replica<S> {
         self.append_record(&Record::Commit(certificate.to_arc()))?;
         self.inform_signer(&certificate);
         self.publish_conflicting_proposal(&certificate.header);
-        let blocks = self.chain.move_root(certificate.clone());
-        for block in &blocks {
+        let mut blocks = self.chain.move_root(certificate.clone());
+        for block in &mut blocks {
             self.measure_latency(block);
-            self.append_entries(&block.executed.entries)?;
+            let entry_count = block.executed.entries.len() as u64;
+            self.append_executed_entries(&mut block.executed)?;
             self.release_committed_block(block);
             self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
             self.count_event("committed_blocks");
             if !self.log.is_replaying && !self.is_recovering() {
                 self.count_event("live_blocks");
-                self.add_to_counter("live_entries", block.executed.entries.len() as u64);
+                self.add_to_counter("live_entries", entry_count);
             }
         }
         self.resolve_skipped_batches(&blocks)?;
@@ -39,6 +43,7 @@ impl<S: Store> Replica<S> {
         let marked_blocks: Vec<_> = blocks.iter().map(MarkedBlock::from).collect();
         self.answer_reads(&marked_blocks, &certificate);
         self.reads.keep_blocks(marked_blocks);
+        self.release_memory(blocks.iter().map(|block| block.byte_count).sum(), blocks);
         self.finish_commit(&certificate)
     }
 
@@ -48,6 +53,23 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         self.store.append_entries(entries)?;
+        self.record_appended_entries(entries);
+        Ok(())
+    }
+
+    /// Like [`Self::append_entries`], and takes the entries out of `executed`.
+    pub(crate) fn append_executed_entries(&mut self, executed: &mut ExecutedBlock) -> Fallible {
+        if !executed.entries.is_empty() {
+            let entries = Arc::new(std::mem::take(&mut executed.entries));
+            self.store.append_shared_entries(&entries, &executed.tree_nodes)?;
+            self.record_appended_entries(&entries);
+            self.release_memory(entries.iter().map(|executed| executed.encoded.len()).sum(), entries);
+        }
+        Ok(())
+    }
+
+    fn record_appended_entries(&mut self, entries: &[ExecutedEntry]) {
+        preload_batches(entries.iter().filter_map(|executed| executed.entry.as_batch()));
         self.release_committed_batches(entries);
         for (position, ExecutedEntry { entry, .. }) in std::iter::zip(self.log.stored_size.., entries) {
             let key = match &entry.body {
@@ -69,7 +91,6 @@ impl<S: Store> Replica<S> {
         self.view.first_entry_us.get_or_insert(self.now.monotonic_us);
         self.pacemaker.record_entries(self.now.monotonic_us);
         self.add_to_counter("committed_entries", entries.len() as u64);
-        Ok(())
     }
 
     fn report_decision(&self, position: u64, decision: &Decision) {

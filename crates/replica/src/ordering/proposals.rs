@@ -299,7 +299,9 @@ impl<S: Store> Replica<S> {
                 },
             );
             self.feed_observer(&header, Message::Proposal(Arc::clone(&copy)));
-            self.pulls.keep_block(key, copy, contents.unwrap_or_default(), byte_count);
+            let (displaced, displaced_bytes) =
+                self.pulls.keep_block(key, copy, contents.unwrap_or_default(), byte_count);
+            self.release_memory(displaced_bytes, displaced);
         }
         let block = Block {
             reference: BlockRef::from_header(&header),

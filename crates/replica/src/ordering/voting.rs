@@ -5,6 +5,7 @@ use std::sync::Arc;
 use meridel_consensus::{Recorded, SignerRefusal};
 use meridel_types::{
     BankId, Certificate, Hash, Item, Rank, SignedStatement, Statement, StatementKind, Verified,
+    preload_batches,
 };
 
 use crate::{
@@ -114,6 +115,7 @@ impl<S: Store> Replica<S> {
             // Only a node with a waiting client gains from an early commit vote. For a batch that is
             // normally the debtor's node, and the origin of other work is unknown.
             let payload = &block.proposal.payload;
+            preload_batches(payload.items.iter().filter_map(Item::as_batch));
             let get_debtor =
                 |item: &Item| if let Item::Batch(batch) = item { Some(batch.debtor) } else { None };
             let debtors: Option<foldhash::HashSet<_>> = payload.items.iter().map(get_debtor).collect();

@@ -178,8 +178,14 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn log_branch(&mut self, tip: &Header) -> Fallible {
-        let proposals = self.chain.take_unlogged(compute_block_key(tip));
-        proposals.into_iter().try_for_each(|proposal| self.append_record(&Record::Block(proposal)))
+        for (proposal, payload_bytes) in self.chain.take_unlogged(compute_block_key(tip)) {
+            let encode_record = move || encode(&(FORMAT_VERSION, Record::Block(proposal)));
+            if !self.log.is_replaying {
+                self.store
+                    .append_lazy_record(payload_bytes + size_of::<Proposal>(), Box::new(encode_record))?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn flush_log(&mut self) -> Fallible {

@@ -1,9 +1,9 @@
 //! What the replica needs from a disk.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, SignedBatch, TableKeyHasher, Uetr,
+    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, SignedBatch, TableKeyHasher, Uetr,
     merkle::{Frontier, ProofSource},
 };
 
@@ -75,10 +75,17 @@ pub struct Recovered {
     pub has_lost_data: bool,
 }
 
+pub type RecordEncoder = Box<dyn FnOnce() -> Vec<u8> + Send>;
+
 /// The records since the last checkpoint. No method waits for a sync.
 pub trait WriteAheadLog {
     /// Appends an opaque record of at most 16 MiB to the log.
     fn append_record(&mut self, record: Vec<u8>) -> Result<(), StoreError>;
+
+    /// Like [`Self::append_record`] for a record of about `byte_count` bytes, which any thread may encode.
+    fn append_lazy_record(&mut self, _byte_count: usize, encode: RecordEncoder) -> Result<(), StoreError> {
+        self.append_record(encode())
+    }
 
     /// Starts to make all records appended so far durable. The driver reports completion to
     /// `Replica::handle_synced`, and may report only the greatest id that is complete.
@@ -106,6 +113,16 @@ pub trait WriteAheadLog {
 pub trait History: ProofSource<Error = StoreError> {
     /// Appends committed entries, applies their `index_updates` in order, and records their settled UETRs.
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError>;
+
+    /// Like [`Self::append_entries`], but the store may keep `entries` and leave work to other threads. `tree_nodes`
+    /// are the interior nodes that they complete, in post-order.
+    fn append_shared_entries(
+        &mut self,
+        entries: &Arc<Vec<ExecutedEntry>>,
+        _tree_nodes: &[Hash],
+    ) -> Result<(), StoreError> {
+        self.append_entries(entries)
+    }
 
     /// Returns true if the history has had no gap since the store was opened.
     fn can_skip_history(&self) -> bool;

@@ -1,6 +1,6 @@
 //! Answers client requests, and tracks those that wait for a commit.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc};
 
 use foldhash::HashMap;
 use meridel_types::{
@@ -11,7 +11,7 @@ use meridel_types::{
 
 use crate::{
     Fallible, Output, Replica, RequestId, Store, StoreError, data_path::outbox::EntryId,
-    persistence::store::ignore_missing_data,
+    hash_multimap::HashMultimap, persistence::store::ignore_missing_data,
 };
 
 /// A page is read on the thread that votes, so it must take only a few milliseconds.
@@ -19,8 +19,8 @@ pub(crate) const PAGE_BYTES: usize = 256 << 10;
 /// A detached node admits batches while its ledger is at most this old.
 const MAX_DETACHED_AGE_MS: u64 = 2_000;
 
-/// The key of a request's item, its signing digest if it is a batch, and the request.
-type WaiterKey = (Hash, Hash, RequestId);
+/// The signing digest of a request's item if that is a batch, and the request.
+type WaiterKey = (Hash, RequestId);
 
 /// Where the entry of a receipt comes from.
 #[derive(Debug)]
@@ -33,9 +33,9 @@ pub(crate) enum EntrySource {
 
 #[derive(Debug, Default)]
 pub(crate) struct Requests {
-    open: HashMap<RequestId, Option<WaiterKey>>,
+    open: HashMap<RequestId, Option<(Hash, WaiterKey)>>,
     /// Items that differ can share a key. One commit answers them all, but a refusal holds for one of them only.
-    waiters: BTreeMap<WaiterKey, Item>,
+    waiters: HashMultimap<WaiterKey, Item>,
     /// Requests whose entry is stored, with its position.
     ready: Vec<(RequestId, u64, EntrySource)>,
 }
@@ -44,13 +44,18 @@ impl Requests {
     pub fn add_waiter(&mut self, id: RequestId, item: &Item) {
         if let Some(awaited) = self.open.get_mut(&id) {
             let digest = item.as_batch().map_or(Hash::ZERO, |batch| batch.compute_signing_digest());
-            self.waiters.insert(*awaited.insert((item.compute_key(), digest, id)), item.clone());
+            let (key, waiter) = *awaited.insert((item.compute_key(), (digest, id)));
+            self.waiters.insert(key, waiter, item.clone());
         }
     }
 
     fn take_waiter_range(&mut self, key: Hash, digests: RangeInclusive<Hash>) -> Vec<(RequestId, Item)> {
-        let range = (key, *digests.start(), RequestId::MIN)..=(key, *digests.end(), RequestId::MAX);
-        self.waiters.extract_if(range, |_, _| true).map(|((.., id), item)| (id, item)).collect()
+        let (min_key, max_key) = ((*digests.start(), RequestId::MIN), (*digests.end(), RequestId::MAX));
+        let waiters = Vec::from_iter(self.waiters.list_keys(&key, min_key, max_key));
+        waiters
+            .into_iter()
+            .filter_map(|waiter| Some((waiter.1, self.waiters.remove(&key, waiter)?)))
+            .collect()
     }
 
     /// Returns the requests that wait for any item with `key`, each with its own item.
@@ -68,7 +73,8 @@ impl Requests {
     }
 
     pub fn complete_waiters(&mut self, key: &Hash, position: u64, entry: Option<&Entry>) {
-        for (id, _) in self.take_waiters(key) {
+        while let Some(waiter @ (_, id)) = self.waiters.find_key(key) {
+            self.waiters.remove(key, waiter);
             self.queue_receipt(id, position, entry.cloned().map_or(EntrySource::Store, EntrySource::Memory));
         }
     }
@@ -80,8 +86,8 @@ impl Requests {
     /// Returns false if the request was not open.
     pub fn close_request(&mut self, id: RequestId) -> bool {
         let Some(awaited) = self.open.remove(&id) else { return false };
-        if let Some(key) = awaited {
-            self.waiters.remove(&key);
+        if let Some((key, waiter)) = awaited {
+            self.waiters.remove(&key, waiter);
         }
         true
     }

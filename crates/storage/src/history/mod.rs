@@ -33,6 +33,7 @@ use records::Records;
 pub use repair::Repair;
 pub use scrubber::Scrubber;
 pub use stream::{Chunk, Stream, StreamFiles, StreamKind, StreamState, StreamWriter};
+use tree::EdgeRoots;
 pub use tree::RecentNodes;
 
 use crate::{
@@ -62,6 +63,7 @@ pub struct History {
     links: Records,
     /// True if there has been a suffix since the opening. The durable manifest may name its files.
     has_used_suffix: bool,
+    edge_roots: EdgeRoots,
 }
 
 pub fn decode_entry(encoded: &[u8]) -> Result<Entry> {
@@ -86,6 +88,7 @@ impl History {
                 data: build_stream(StreamKind::Links)?,
                 offsets: build_stream(StreamKind::LinkOffsets)?,
             },
+            edge_roots: EdgeRoots::default(),
             has_used_suffix: suffix_base.get_size() > 0,
         })
     }
@@ -214,9 +217,12 @@ impl History {
         self.get_streams().map(Stream::get_length).iter().sum()
     }
 
-    pub fn append_entry(&mut self, entry: &ExecutedEntry) {
+    /// `tree_nodes` is empty, or has the interior nodes that `entries` complete.
+    pub fn append_entries(&mut self, entries: &[ExecutedEntry], mut tree_nodes: &[Hash]) {
         let part = if self.has_suffix() { &mut self.suffix } else { &mut self.prefix };
-        part.append_entry(&entry.encoded, entry.leaf_hash);
+        for entry in entries {
+            part.append_entry_with_nodes(&entry.encoded, entry.leaf_hash, &mut tree_nodes);
+        }
     }
 
     pub fn open_gap(&mut self, frontier: &Frontier) -> Result<()> {
@@ -349,5 +355,9 @@ impl ProofSource for History {
         let is_in_prefix = index < self.prefix.get_end().checked_shr(level).unwrap_or(0);
         let part = if is_in_prefix || !self.has_suffix() { &self.prefix } else { &self.suffix };
         part.get_subtree_hash(level, index)
+    }
+
+    fn compute_edge_root(&self, start: u64, end: u64) -> Result<Hash> {
+        self.edge_roots.get_or_compute(start..end, || Ok(merkle::fold_peaks(&self.get_peaks(start, end)?)))
     }
 }

@@ -82,8 +82,13 @@ impl Part {
     }
 
     pub fn append_entry(&mut self, encoded: &[u8], leaf_hash: Hash) {
+        self.append_entry_with_nodes(encoded, leaf_hash, &mut &[][..]);
+    }
+
+    /// `known_nodes` is as for [`RecentNodes::push`].
+    pub fn append_entry_with_nodes(&mut self, encoded: &[u8], leaf_hash: Hash, known_nodes: &mut &[Hash]) {
         self.entries.append(&select_record_parts(encoded, &leaf_hash));
-        self.recent_nodes.push(leaf_hash, |node| self.tree.append(&node.0));
+        self.recent_nodes.push(leaf_hash, known_nodes, |node| self.tree.append(&node.0));
     }
 
     /// `positions` must not start before the part.

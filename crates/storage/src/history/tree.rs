@@ -1,6 +1,10 @@
 //! The interior nodes of the Merkle tree.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    sync::{Mutex, PoisonError},
+};
 
 use meridel_types::{Hash, merkle::hash_children};
 
@@ -32,8 +36,9 @@ impl RecentNodes {
         nodes.get(index.checked_sub(first_index)? as usize).copied()
     }
 
-    /// Adds a leaf, and passes each node that it completes from [`STORED_LEVEL`] up to `store`.
-    pub fn push(&mut self, leaf_hash: Hash, mut store: impl FnMut(&Hash)) {
+    /// Adds a leaf, and passes each node that it completes from [`STORED_LEVEL`] up to `store`. It takes
+    /// those nodes from the front of `known_nodes`, and computes them if that is empty.
+    pub fn push(&mut self, leaf_hash: Hash, known_nodes: &mut &[Hash], mut store: impl FnMut(&Hash)) {
         let top_level = self.size.trailing_ones();
         self.size += 1;
         self.levels.resize_with(self.size.ilog2() as usize + 1, VecDeque::new);
@@ -42,13 +47,34 @@ impl RecentNodes {
             if level >= STORED_LEVEL {
                 store(&hash);
             }
-            let parent = nodes.back().filter(|_| level < top_level).map(|left| hash_children(left, &hash));
+            let parent = nodes.back().filter(|_| level < top_level).map(|left| {
+                known_nodes.split_off_first().copied().unwrap_or_else(|| hash_children(left, &hash))
+            });
             if nodes.len() >= (RECENT_LEAF_COUNT >> level).max(4) {
                 nodes.pop_front();
             }
             nodes.push_back(hash);
             hash = parent.unwrap_or(hash);
         }
+    }
+}
+
+/// The roots of the incomplete subtrees at the right edge of one tree size. All receipts of a block need the same few.
+#[derive(Default)]
+pub struct EdgeRoots(Mutex<Vec<(Range<u64>, Hash)>>);
+
+impl EdgeRoots {
+    pub fn get_or_compute<E>(
+        &self,
+        leaves: Range<u64>,
+        compute: impl FnOnce() -> Result<Hash, E>,
+    ) -> Result<Hash, E> {
+        let mut roots = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        roots.retain(|(other, _)| other.end == leaves.end);
+        if let Some((_, root)) = roots.iter().find(|(other, _)| *other == leaves) {
+            return Ok(*root);
+        }
+        compute().inspect(|root| roots.push((leaves, *root)))
     }
 }
 

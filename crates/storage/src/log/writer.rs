@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridel_replica::{StoreError, SyncId};
+use meridel_replica::{RecordEncoder, StoreError, SyncId};
 
 use super::{Allocator, Header, LogStart, Releaser, SECTOR_BYTES, Segments};
 use crate::{
@@ -79,7 +79,7 @@ impl GroupWriter {
 
 /// The records appended since the last submission, and what to do once they are durable.
 struct Submission {
-    records: Vec<Vec<u8>>,
+    records: Vec<RecordEncoder>,
     byte_count: usize,
     sync_id: Option<SyncId>,
     /// Receives the start of the records that follow.
@@ -98,7 +98,7 @@ impl Committer {
         while let Ok(first) = self.submissions.recv() {
             let (mut records, mut cuts, mut sync_id, mut byte_count) = (Vec::new(), Vec::new(), None, 0);
             for submission in std::iter::once(first).chain(self.submissions.try_iter()) {
-                records.extend(submission.records);
+                records.extend(submission.records.into_iter().map(|encode| encode()));
                 cuts.extend(submission.cut.map(|cut| (cut, records.len())));
                 sync_id = submission.sync_id.or(sync_id);
                 byte_count += submission.byte_count;
@@ -134,7 +134,7 @@ impl Committer {
 /// The caller's side of the log. It makes no system call other than waking the log's thread.
 pub struct Log {
     health: Arc<Health>,
-    pending: Vec<Vec<u8>>,
+    pending: Vec<RecordEncoder>,
     pending_bytes: usize,
     write_deadline: Option<Instant>,
     last_sync_id: SyncId,
@@ -180,14 +180,14 @@ impl Log {
         self.bytes_since_cut + self.pending_bytes as u64
     }
 
-    pub fn append(&mut self, record: Vec<u8>) -> Result<(), StoreError> {
-        if record.len() > MAX_RECORD_BYTES {
-            let length = record.len();
+    /// The log's thread calls `record`, whose result has about `length` bytes.
+    pub fn append(&mut self, length: usize, record: RecordEncoder) -> Result<(), StoreError> {
+        if length > MAX_RECORD_BYTES {
             return Err(StoreError::Failed(format!(
                 "a log record has {length} bytes; the limit is {MAX_RECORD_BYTES}"
             )));
         }
-        self.pending_bytes += size_of::<u32>() + record.len();
+        self.pending_bytes += size_of::<u32>() + length;
         self.pending.push(record);
         self.write_deadline.get_or_insert_with(|| Instant::now() + MAX_WRITE_DELAY);
         if self.pending_bytes >= MAX_PENDING_BYTES { self.submit(None, None) } else { Ok(()) }

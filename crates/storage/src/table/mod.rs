@@ -8,25 +8,25 @@ mod group;
 mod lookup;
 mod memtable;
 mod merge;
-mod reader;
 mod run;
+mod shared;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lookup::load_filters;
 use memtable::Memtable;
 use meridel_types::{
-    BatchKey, BatchRecord, BatchResult, DAY_MS, DUPLICATE_WINDOW_MS, Entry, EntryBody, ExecutedEntry,
-    IndexUpdates, TableKey as Key, TableKeyHasher, compute_uetr_end_day, derive_index_updates,
+    BatchKey, BatchRecord, BatchResult, DAY_MS, DUPLICATE_WINDOW_MS, EntryBody, ExecutedEntry,
+    TableKey as Key, TableKeyHasher, compute_uetr_end_day, derive_index_updates,
 };
-pub use reader::SharedTable;
-use reader::{LOCKED_KEY_COUNT, View};
 use run::{Kind, get_end_day};
 pub use run::{Run, RunBuilder, RunInfo};
+pub use shared::SharedTable;
+use shared::View;
 pub use writer::TableWriter;
 
 use crate::{
@@ -171,9 +171,8 @@ impl Table {
         let (hasher, window) = (TableKeyHasher::new(&state.secret), state.window.clone());
         let interval_bytes =
             options.checkpoint_interval_bytes.min(StoreOptions::default().checkpoint_interval_bytes);
-        let active = Memtables::new(interval_bytes, None);
-        let view = View { active, frozen: VecDeque::new(), runs, retired: None, day: window.day };
-        Ok(Self { shared: SharedTable::new(hasher, view), window, interval_bytes })
+        let shared = SharedTable::new(hasher, Memtables::new(interval_bytes, None), runs, window.day);
+        Ok(Self { shared, window, interval_bytes })
     }
 
     pub fn get_hasher(&self) -> TableKeyHasher {
@@ -190,46 +189,28 @@ impl Table {
 
     /// Applies the updates of the newest entries, and records their settled UETRs.
     pub fn apply(&mut self, first_position: u64, entries: &[ExecutedEntry]) {
-        for (position, executed) in std::iter::zip(first_position.., entries) {
-            self.window.record_entry(position, executed.entry.time_ms, get_day(executed.entry.time_ms));
-        }
-        self.insert_records(entries.iter().map(|executed| (&executed.entry, &executed.index_updates)));
+        self.apply_updates(first_position, entries);
+        self.shared.insert_uetrs(entries.iter().map(|executed| &executed.entry));
     }
 
-    fn insert_records<'a>(&mut self, entries: impl ExactSizeIterator<Item = (&'a Entry, &'a IndexUpdates)>) {
-        let (mut batches, mut uetrs) =
-            (Vec::with_capacity(entries.len()), Vec::with_capacity(10 * entries.len()));
-        let hasher = &self.shared.hasher;
-        for (entry, updates) in entries {
-            let end_day = compute_uetr_end_day(entry.time_ms);
-            hasher.visit_settled_uetr_keys(entry, |key| uetrs.push(encode_record(key, end_day)));
-            let Some(batch) = entry.as_batch() else { continue };
-            let keys = batch.get_table_keys(hasher);
-            for (key, record) in updates.iter().flatten() {
-                let key = if *key == batch.get_id_key() { keys[0] } else { hasher.derive_batch_key(key) };
-                batches.push(encode_batch_record(key, record));
+    /// Like [`Self::apply`], but leaves the UETRs to [`SharedTable::insert_pending_uetrs`].
+    pub fn apply_shared(&mut self, first_position: u64, entries: &Arc<Vec<ExecutedEntry>>) {
+        self.apply_updates(first_position, entries);
+        self.shared.defer_uetrs(entries);
+    }
+
+    fn apply_updates(&mut self, first_position: u64, entries: &[ExecutedEntry]) {
+        let mut last_time_ms = None;
+        for (position, ExecutedEntry { entry, .. }) in std::iter::zip(first_position.., entries) {
+            if last_time_ms.replace(entry.time_ms) != Some(entry.time_ms) {
+                self.window.record_entry(position, entry.time_ms, get_day(entry.time_ms));
             }
         }
-        for records in batches.chunks(LOCKED_KEY_COUNT) {
-            self.shared.write_view().active.batches.insert_all(records);
-        }
-        for records in uetrs.chunks(LOCKED_KEY_COUNT) {
-            self.shared.write_view().active.uetrs.insert_all(records);
-        }
-        self.shared.write_view().day = self.window.day;
+        self.shared.insert_updates(entries.iter().map(|executed| &executed.index_updates), self.window.day);
     }
 
     pub fn freeze(&mut self) -> Frozen {
-        let retired = self.shared.write_view().retired.take().and_then(Arc::into_inner);
-        let (empty, mut view) = (Memtables::new(self.interval_bytes, retired), self.shared.write_view());
-        let records = Arc::new(mem::replace(&mut view.active, empty));
-        view.frozen.push_back(records.clone());
-        Frozen { records, window: self.window.clone() }
-    }
-
-    fn count_active_records(&self) -> usize {
-        let Memtables { batches, uetrs } = &self.shared.read_view().active;
-        batches.count_records() + uetrs.count_records()
+        Frozen { records: self.shared.freeze_memtables(self.interval_bytes), window: self.window.clone() }
     }
 
     /// Makes `day` the current day, and records the entries from `first_position` on, whether or not
@@ -269,9 +250,11 @@ impl Table {
             }
             _ => None,
         };
-        self.insert_records([(&entry, &derive_index_updates(&entry, position, previous))].into_iter());
+        self.shared
+            .insert_updates([&derive_index_updates(&entry, position, previous)].into_iter(), self.window.day);
+        self.shared.insert_uetrs([&entry].into_iter());
         *next_position = position + 1;
-        if self.count_active_records() >= REBUILD_RECORD_COUNT {
+        if self.shared.count_active_records() >= REBUILD_RECORD_COUNT {
             flush(self.freeze())?;
         }
         Ok(())

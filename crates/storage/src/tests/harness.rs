@@ -289,8 +289,18 @@ impl Harness {
                 });
             }
             Step::AppendEntries { count } => {
+                let mut frontier = merkle::Frontier::default();
+                self.reference.entries.iter().for_each(|executed| frontier.push(executed.leaf_hash));
                 let entries: Vec<_> = (0..count).map(|_| self.execute_batch()).collect();
-                self.get_store().append_entries(&entries)?;
+                if count % 2 == 0 {
+                    self.get_store().append_entries(&entries)?;
+                } else {
+                    let mut tree_nodes = Vec::new();
+                    for executed in &entries {
+                        frontier.push_and_visit(executed.leaf_hash, |node| tree_nodes.push(node));
+                    }
+                    self.get_store().append_shared_entries(&Arc::new(entries), &tree_nodes)?;
+                }
             }
             Step::AppendLink => {
                 let link = self.build_link();

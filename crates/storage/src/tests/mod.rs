@@ -2,6 +2,7 @@
 
 mod archive;
 mod backup;
+mod concurrent_lookups;
 mod crashes;
 mod damage;
 mod gaps;

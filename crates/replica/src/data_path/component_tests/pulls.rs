@@ -184,7 +184,7 @@ fn a_requester_beyond_its_allowance_is_refused_until_time_has_passed() {
     let (mut pulls, content) = (Pulls::new(QUORUMS), build_content(2, 10_000));
     let ranges = [content.range];
     (1..=9).for_each(|height| {
-        pulls.keep_block((height, Hash::ZERO), Arc::new(build_proposal()), vec![content.clone()], 0)
+        pulls.keep_block((height, Hash::ZERO), Arc::new(build_proposal()), vec![content.clone()], 0);
     });
     let kinds = Vec::from_iter((1..9).map(|height| serve_request(&mut pulls, 1, height, &ranges, 0).0));
     assert_eq!((kinds[0], kinds[7]), ("ranges", "refusal"));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::{HashMap, HashSet};
 use meridel_types::{BankId, BatchKey, Hash, SignedBatch};
 
-use crate::SizeClass;
+use crate::{SizeClass, hash_multimap::HashMultimap};
 
 /// Approximates the memory of an entry beyond its encoding.
 const OVERHEAD_BYTES: usize = 256;
@@ -108,42 +108,52 @@ impl Entry {
 
 #[derive(Debug, Default)]
 pub(super) struct Entries {
-    entries: BTreeMap<EntryId, Entry>,
+    /// By content hash and signing digest.
+    entries: HashMultimap<Hash, Entry>,
     debtors: BTreeMap<BankId, Debtor>,
     id_records: HashMap<BatchKey, IdRecord>,
     /// The entry that was placed last, by id key and link number.
     placed_links: HashMap<(BatchKey, u64), EntryId>,
     dependencies: BTreeSet<Dependency>,
     next_sequence: u64,
-    /// Where the next scan for old entries starts. `None` is the lowest id.
-    scan_start: Option<EntryId>,
+    /// Where the next scan for old entries starts: the index of a content hash, and the copies of it to skip.
+    scan_start: (usize, usize),
 }
 
 impl Entries {
     pub fn get_count(&self) -> usize {
-        self.entries.len()
+        self.entries.get_count()
     }
 
     pub fn find_entry(&self, id: &EntryId) -> Option<&Entry> {
-        self.entries.get(id)
+        self.entries.get(&id.content_hash, id.signing_digest)
+    }
+
+    fn edit_entry(&mut self, id: EntryId, edit: impl FnMut(&mut Entry)) {
+        self.entries.get_mut(&id.content_hash, id.signing_digest).into_iter().for_each(edit);
     }
 
     pub fn find_content(&self, content_hash: Hash) -> Option<EntryId> {
-        let (id, _) = self.entries.range(EntryId::build_lowest(content_hash)..).next()?;
-        (id.content_hash == content_hash).then_some(*id)
+        Some(EntryId { content_hash, signing_digest: self.entries.find_key(&content_hash)? })
     }
 
-    pub fn list_entries(&self) -> impl Iterator<Item = (&EntryId, &Entry)> {
-        self.entries.iter()
+    pub fn list_entries(&self) -> impl Iterator<Item = (EntryId, &Entry)> {
+        let entries = self.entries.list_entries(0);
+        entries
+            .map(|(_, content_hash, signing_digest, entry)| (EntryId { content_hash, signing_digest }, entry))
     }
 
     /// Visits the next `count` entries, in rotation, and returns those that were inserted before `time_us`.
     pub fn scan_old_entries(&mut self, count: usize, time_us: u64) -> Vec<EntryId> {
-        let mut rest = self.entries.range(self.scan_start.unwrap_or(EntryId::build_lowest(Hash::ZERO))..);
-        let old = rest.by_ref().take(count).filter(|(_, entry)| entry.inserted_us < time_us);
-        let ids = old.map(|(id, _)| *id).collect();
-        self.scan_start = rest.next().map(|(id, _)| *id);
-        ids
+        let (start_index, skipped_count) = self.scan_start;
+        let mut rest = self.entries.list_entries(start_index).skip(skipped_count);
+        let visited = Vec::from_iter(rest.by_ref().take(count));
+        self.scan_start = rest.next().map_or((0, 0), |(next_index, ..)| {
+            let copy_count = visited.iter().filter(|(index, ..)| *index == next_index).count();
+            (next_index, copy_count + if next_index == start_index { skipped_count } else { 0 })
+        });
+        let old = visited.into_iter().filter(|(.., entry)| entry.inserted_us < time_us);
+        old.map(|(_, content_hash, signing_digest, _)| EntryId { content_hash, signing_digest }).collect()
     }
 
     pub fn get_debtors(&self) -> &BTreeMap<BankId, Debtor> {
@@ -157,7 +167,7 @@ impl Entries {
     /// Returns the entry with `key`, and with `link_number` if that is given, that was placed last. It may have
     /// another state by now.
     pub fn find_last_placed(&self, key: BatchKey, link_number: Option<u64>) -> Option<&Entry> {
-        self.entries.get(match link_number {
+        self.find_entry(match link_number {
             Some(number) => self.placed_links.get(&(key, number))?,
             None => self.id_records.get(&key)?.last_placed.as_ref()?,
         })
@@ -198,11 +208,16 @@ impl Entries {
         while let Some(key) = keys.pop() {
             // Any number of entries can share an id.
             if reached.insert(key) {
-                keys.extend(self.list_successors(key).map(|id| self.entries[&id].batch.get_id_key()));
+                keys.extend(
+                    self.list_successors(key).filter_map(|id| Some(self.find_entry(&id)?.batch.get_id_key())),
+                );
             }
         }
         let orphans = self.dependencies.iter().filter(|(key, ..)| !reached.contains(key));
-        orphans.map(|(.., id)| *id).filter(|id| self.entries[id].inserted_us <= time_us).collect()
+        orphans
+            .map(|(.., id)| *id)
+            .filter(|id| self.find_entry(id).is_some_and(|entry| entry.inserted_us <= time_us))
+            .collect()
     }
 
     /// Returns false if the debtor has never had an entry.
@@ -211,16 +226,16 @@ impl Entries {
     }
 
     pub fn count_attempt(&mut self, id: EntryId) {
-        self.entries.entry(id).and_modify(|entry| entry.attempt_count += 1);
+        self.edit_entry(id, |entry| entry.attempt_count += 1);
     }
 
     pub fn mark_copy(&mut self, id: EntryId) {
-        self.entries.entry(id).and_modify(|entry| entry.is_copy = true);
+        self.edit_entry(id, |entry| entry.is_copy = true);
     }
 
     /// Keeps only the fact that it has left this node.
     pub fn reset_attempts(&mut self, id: EntryId) {
-        self.entries.entry(id).and_modify(|entry| entry.attempt_count = entry.attempt_count.min(1));
+        self.edit_entry(id, |entry| entry.attempt_count = entry.attempt_count.min(1));
     }
 
     /// The new entry is blocked, and has no `awaited_key`.
@@ -243,11 +258,11 @@ impl Entries {
             last_carrier: None,
             is_copy: false,
         };
-        self.entries.insert(id, entry);
+        self.entries.insert(id.content_hash, id.signing_digest, entry);
     }
 
     pub fn set_lacks_predecessor(&mut self, id: EntryId, lacks_predecessor: bool) {
-        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let Some(entry) = self.entries.get_mut(&id.content_hash, id.signing_digest) else { return };
         let record =
             self.id_records.get_mut(&entry.batch.get_id_key()).expect("each entry's id has a record");
         entry.build_dependency(id).inspect(|dependency| _ = self.dependencies.remove(dependency));
@@ -264,7 +279,7 @@ impl Entries {
         state: Option<State>,
         now_us: u64,
     ) -> Option<(SignedBatch, State)> {
-        let entry = self.entries.get_mut(&id)?;
+        let entry = self.entries.get_mut(&id.content_hash, id.signing_digest)?;
         let (batch, previous) = (entry.batch.clone(), entry.state);
         entry.build_dependency(id).inspect(|dependency| _ = self.dependencies.remove(dependency));
         let (class, key) = (SizeClass::from_batch(&batch) as usize, batch.get_id_key());
@@ -294,7 +309,7 @@ impl Entries {
             if let Some(link_key) = link_key.filter(|link_key| self.placed_links.get(link_key) == Some(&id)) {
                 self.placed_links.remove(&link_key);
             }
-            self.entries.remove(&id);
+            self.entries.remove(&id.content_hash, id.signing_digest);
         }
         Some((batch, previous))
     }

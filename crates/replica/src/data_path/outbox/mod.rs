@@ -764,7 +764,7 @@ impl Outbox {
                     && SizeClass::from_batch(batch) == SizeClass::Small
                     && awaited_key.is_none()
             });
-            entries.min_by_key(|(_, entry)| entry.sequence).map(|(id, _)| *id)
+            entries.min_by_key(|(_, entry)| entry.sequence).map(|(id, _)| id)
         };
         own.into_iter().chain(other).filter_map(find_oldest).collect()
     }
@@ -784,14 +784,14 @@ impl Outbox {
     }
 
     pub fn list_entries(&self) -> Vec<EntryId> {
-        self.entries.list_entries().map(|(id, _)| *id).collect()
+        self.entries.list_entries().map(|(id, _)| id).collect()
     }
 
     pub fn list_debtor_entries(&self, debtor: BankId) -> Vec<EntryId> {
         self.entries
             .list_entries()
             .filter(|(_, entry)| entry.batch.debtor == debtor)
-            .map(|(id, _)| *id)
+            .map(|(id, _)| id)
             .collect()
     }
 }
