@@ -1,18 +1,20 @@
 //! Balances, credit limits and transfers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{Account, BankAccounts, BankId, Controls, Currency, MotionRejection, Outcome, merkle};
+use meridel_types::{Account, BankAccounts, BankId, Controls, Currency, MotionRejection, Outcome};
+
+use crate::shared_tree::SharedTree;
 
 /// The accounts of every member, by member index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Accounts(Vec<BankAccounts>);
+pub(crate) struct Accounts(SharedTree<BankAccounts>);
 
 impl Accounts {
     pub fn add_member(&mut self, bank: BankId) {
         self.0.push(BankAccounts::new(bank, Vec::new()));
     }
 
-    pub fn get_members(&self) -> &[BankAccounts] {
+    pub fn get_members(&self) -> &SharedTree<BankAccounts> {
         &self.0
     }
 
@@ -22,10 +24,6 @@ impl Accounts {
 
     pub fn edit_controls(&mut self, member_index: usize) -> &mut Controls {
         &mut self.0[member_index].controls
-    }
-
-    pub fn build_tree(&self) -> merkle::Tree {
-        self.0.iter().map(|accounts| accounts.compute_leaf_hash()).collect()
     }
 
     /// Visits every account, because a branch on the currency is unpredictable.

@@ -5,14 +5,14 @@
 //!
 //! Rule: docs/formats.md#cancellations. Test: tests/cancellations.rs.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
     BankId, Batch, Cancellation, CancellationKey, CancelledBatch, Date, Error, ErrorCode, Hash,
 };
 
-use crate::hashed::{Hashed, StatePart};
+use crate::{hashed::StatePart, shared_tree::SharedMap};
 
 /// The exact records that remain when a bank's are trimmed, on a ledger of up to 32 members.
 pub const MAX_CANCELLATION_COUNT: usize = 2048;
@@ -26,7 +26,7 @@ const FILTER_PROBE_COUNT: u32 = 6;
 const FILTER_PROBE_BITS: u32 = u128::BITS / FILTER_PROBE_COUNT;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Cancellations(BTreeMap<BankId, Hashed<BankCancellations>>);
+pub(crate) struct Cancellations(SharedMap<Arc<BankCancellations>>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct BankCancellations {
@@ -100,10 +100,8 @@ impl BankCancellations {
 impl Cancellations {
     /// Refuses a copy of a cancelled batch. The transfers are hashed only if the debtor has cancelled any.
     pub fn check_batch(&self, batch: &Batch) -> Result<(), Error> {
-        let Some(bank) = self
-            .0
-            .get(&batch.debtor)
-            .filter(|_| batch.history_check.is_none() && !batch.transfers.is_empty())
+        let Some(bank) =
+            self.0.get(batch.debtor).filter(|_| batch.history_check.is_none() && !batch.transfers.is_empty())
         else {
             return Ok(());
         };
@@ -135,7 +133,7 @@ impl Cancellations {
         member_count: usize,
         time_ms: u64,
     ) {
-        let bank = self.0.entry(debtor).or_default().edit_value();
+        let bank = Arc::make_mut(self.0.edit_value(debtor));
         for record in &cancellation.batches {
             if let Err(index) = bank.records.binary_search(record) {
                 bank.records.insert(index, *record);
@@ -150,22 +148,15 @@ impl Cancellations {
     /// Runs when the bank's payment key is replaced, which voids every signed copy. It ends the refusals that
     /// the thief of a key has caused by a flood of cancellations.
     pub fn delete_coarse_records(&mut self, bank: BankId) {
-        if let Some(bank) = self.0.get_mut(&bank).map(Hashed::edit_value) {
+        if self.0.get(bank).is_some() {
+            let bank = Arc::make_mut(self.0.edit_value(bank));
             (bank.date_floor, bank.overflow) = (None, None);
         }
     }
 }
 
-impl StatePart for BankCancellations {
-    fn compute_hash(&self) -> Hash {
-        Hash::digest_value("meridel/bank-cancellations/1", self)
-    }
-}
-
 impl StatePart for Cancellations {
     fn compute_hash(&self) -> Hash {
-        let hashes =
-            Vec::from_iter(self.0.iter().map(|(bank, cancellations)| (bank, cancellations.get_hash())));
-        Hash::digest_value("meridel/cancellations/1", &hashes)
+        self.0.compute_root()
     }
 }

@@ -192,11 +192,7 @@ impl Execution {
     }
 
     pub fn finish(self) -> ExecutedBlock {
-        let mut block = ExecutedBlock { records: Arc::new(self.records), ..self.block };
-        if !block.entries.is_empty() {
-            block.ledger.account_tree = Arc::new(block.ledger.accounts.build_tree());
-        }
-        block
+        ExecutedBlock { records: Arc::new(self.records), ..self.block }
     }
 }
 

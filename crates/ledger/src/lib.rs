@@ -17,6 +17,7 @@ mod journals;
 mod motions;
 mod policy;
 mod rules;
+mod shared_tree;
 mod state;
 mod time_resets;
 mod verification_cache;

@@ -2,7 +2,7 @@
 //!
 //! Rule: docs/formats.md#rule-versions. Test: tests/upgrade.rs.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
@@ -11,8 +11,15 @@ use meridel_types::{
 };
 
 use crate::{
-    Ledger, allowance::Usage, cancellations::Cancellations, controls::UnfreezeCounts, hashed::Hashed,
-    journals::Journals, policy::Policy, time_resets::TimeReset,
+    Ledger,
+    allowance::Usage,
+    cancellations::Cancellations,
+    controls::UnfreezeCounts,
+    hashed::Hashed,
+    journals::Journals,
+    policy::Policy,
+    shared_tree::{SharedMap, SharedTree},
+    time_resets::TimeReset,
 };
 
 /// Version 1 is encoded without a version, as its journals. No count of journals has this value.
@@ -32,12 +39,12 @@ pub(crate) struct State {
     #[borsh(skip)]
     policy_hash: Option<Hash>,
     /// By member index, up to the last member that has had a batch ordered.
-    usages: Vec<Usage>,
+    usages: SharedTree<Usage>,
     /// No batch since the last reset of ledger time has a later time.
     last_batch_ms: u64,
     /// Encoded after the rest, if the rules have it.
     #[borsh(skip)]
-    senders: Arc<BTreeMap<BankId, SenderState>>,
+    senders: Arc<SharedMap<SenderState>>,
     /// Encoded last, if the rules have it.
     #[borsh(skip)]
     pub extension: Extension,
@@ -92,7 +99,7 @@ impl State {
         let mut state = Self {
             policy,
             policy_hash: None,
-            usages: Vec::new(),
+            usages: SharedTree::default(),
             last_batch_ms: time_ms,
             senders: Arc::default(),
             extension: Extension::default(),
@@ -125,7 +132,7 @@ impl State {
     }
 
     pub fn get_min_check_size(&self, bank: BankId) -> u64 {
-        self.senders.get(&bank).map_or(0, |sender| sender.min_check_size)
+        self.senders.get(bank).map_or(0, |sender| sender.min_check_size)
     }
 
     /// The batch's predecessor must be ordered.
@@ -133,7 +140,7 @@ impl State {
         let Some(ChainLink { is_urgent, number, min_previous: Some(min_previous) }) = batch.chain_link else {
             return Ok(());
         };
-        match self.senders.get(&batch.debtor).and_then(|sender| sender.last_link_numbers[usize::from(is_urgent)]) {
+        match self.senders.get(batch.debtor).and_then(|sender| sender.last_link_numbers[usize::from(is_urgent)]) {
             Some(last_number) if (min_previous..number).contains(&last_number) => Ok(()),
             _ => Err(ErrorCode::StaleHistoryCheck.with(
                 "chain_link does not follow the last ordered link, so another copy of the predecessor was ordered",
@@ -150,14 +157,14 @@ impl State {
         time_ms: u64,
     ) {
         if let Some(withdrawal) = &batch.withdrawal {
-            let size = &mut Arc::make_mut(&mut self.senders).entry(batch.debtor).or_default().min_check_size;
+            let size = &mut Arc::make_mut(&mut self.senders).edit_value(batch.debtor).min_check_size;
             *size = withdrawal.min_ledger_size.min(position + 1).max(*size);
         }
         if let Some(link) = batch.chain_link {
-            let sender = Arc::make_mut(&mut self.senders).entry(batch.debtor).or_default();
+            let sender = Arc::make_mut(&mut self.senders).edit_value(batch.debtor);
             sender.last_link_numbers[usize::from(link.is_urgent)] = Some(link.number);
         }
-        self.usages.resize(self.usages.len().max(member_index + 1), Usage::default());
+        (self.usages.get_length()..=member_index).for_each(|_| self.usages.push(Usage::default()));
         self.usages[member_index].charge_batch(batch, result, time_ms);
         self.last_batch_ms = time_ms;
     }
@@ -215,14 +222,14 @@ impl Rules {
     pub fn compute_hash(&self) -> Hash {
         match self {
             Self::Version1(journals) => journals.compute_hash(),
-            Self::Versioned { version, state } if self.get_rule_set().starts_with_epoch => {
+            Self::Versioned { version, state } if self.get_rule_set().hashes_members_as_trees => {
                 Hash::digest_value(
                     &format!("meridel/rules/{version}"),
                     &(
                         state.policy_hash,
-                        &state.usages,
+                        state.usages.compute_root(),
                         state.last_batch_ms,
-                        &state.senders,
+                        state.senders.compute_root(),
                         state.extension.compute_hash(),
                     ),
                 )

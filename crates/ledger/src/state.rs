@@ -7,8 +7,7 @@ use foldhash::HashMap;
 use meridel_types::{
     Allowance, BankAccounts, BankId, Controls, Error, ErrorCode, Genesis, Halt, Hash, LeafPath,
     LedgerCommitment, MemberRecord, MemberStatus, Membership, MembershipDelta, PreparedKey, PublicKey,
-    StateSummary, Voter, compute_members_hash,
-    merkle::{self, Frontier},
+    StateSummary, Voter, compute_members_hash, merkle::Frontier,
 };
 
 use crate::{
@@ -67,8 +66,6 @@ pub struct Ledger {
     pub(crate) membership: Arc<Membership>,
     pub(crate) registry: Arc<Registry>,
     pub(crate) accounts: Arc<Accounts>,
-    /// The tree over `accounts`. It is out of date only inside an `Execution`.
-    pub(crate) account_tree: Arc<merkle::Tree>,
     pub(crate) rules: Arc<Rules>,
     pub(crate) frontier: Frontier,
     pub(crate) time_ms: u64,
@@ -94,7 +91,7 @@ impl LedgerSnapshot {
         let Self { epoch, voters, governance, accounts, rules, frontier, time_ms } = self;
         frontier.validate()?;
         let summary = StateSummary {
-            accounts_root: accounts.build_tree().compute_root(),
+            accounts_root: accounts.get_members().compute_root(),
             member_count: governance.members.len() as u32,
             members_hash: compute_members_hash(&governance.members),
             governance_hash: governance.compute_hash(),
@@ -153,13 +150,11 @@ impl Ledger {
         let membership =
             Arc::new(Membership::new(genesis.compute_chain_id(), epoch, genesis.fault_bound, voters)?);
         let registry = Arc::new(Registry::new(governance, &membership, None));
-        let account_tree = Arc::new(accounts.build_tree());
         Ok(Self {
             genesis,
             membership,
             registry,
             accounts: Arc::new(accounts),
-            account_tree,
             rules: Arc::new(rules),
             frontier,
             time_ms,
@@ -212,7 +207,10 @@ impl Ledger {
     pub fn prove_accounts(&self, bank: BankId) -> Option<(BankAccounts, LeafPath)> {
         let index = self.registry.find_member_index(bank)?;
         let accounts = self.accounts.get_members()[index].clone();
-        Some((accounts, LeafPath::build(&self.account_tree, index)))
+        Some((
+            accounts,
+            LeafPath { index: index as u32, siblings: self.accounts.get_members().build_path(index) },
+        ))
     }
 
     pub fn get_size(&self) -> u64 {
@@ -290,7 +288,7 @@ impl Ledger {
 
     pub fn build_summary(&self) -> StateSummary {
         StateSummary {
-            accounts_root: self.account_tree.compute_root(),
+            accounts_root: self.accounts.get_members().compute_root(),
             member_count: self.get_members().len() as u32,
             members_hash: self.registry.members_hash,
             governance_hash: self.registry.governance_hash,

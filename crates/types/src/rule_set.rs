@@ -29,6 +29,8 @@ pub struct RuleSet {
     pub starts_with_epoch: bool,
     /// Each rotation of leaders has another order, in the epochs that open under this version.
     pub shuffles_leaders: bool,
+    /// The state root covers the allowances' use and the senders' state through Merkle trees, which a block updates.
+    pub hashes_members_as_trees: bool,
     /// The conditions `cancellation` and `utc_offset_minutes`.
     pub has_cancellations: bool,
     /// The motions `freeze`, `unfreeze`, `suspend` and `reinstate`.
@@ -51,6 +53,7 @@ impl RuleSet {
 
             starts_with_epoch: version >= 4,
             shuffles_leaders: version >= 4,
+            hashes_members_as_trees: version >= 4,
             has_cancellations: version >= 4,
             has_controls: version >= 4,
         }
