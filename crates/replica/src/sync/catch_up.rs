@@ -451,9 +451,9 @@ impl<S: Store> Replica<S> {
         self.append_record(&Record::Entries(entries.clone()))
     }
 
-    fn store_certified_entries(&mut self, executed: ExecutedBlock) -> Fallible {
-        self.chain.ledger = executed.ledger;
-        self.append_entries(&executed.entries)?;
+    fn store_certified_entries(&mut self, mut executed: ExecutedBlock) -> Fallible {
+        self.chain.ledger = executed.ledger.clone();
+        self.append_executed_entries(&mut executed)?;
         self.release_skipped_lane_data();
         // This node's read markers may have been in the blocks that it never saw.
         if !self.is_leader() && !self.chain.is_detached() {
