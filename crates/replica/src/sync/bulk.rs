@@ -19,7 +19,7 @@ const TARGET_QUEUE_US: u64 = 6_000;
 const MIN_FEEDBACK_US: u64 = 20_000;
 const MIN_BYTES_PER_S: u64 = 200_000;
 const INITIAL_BYTES_PER_S: u64 = 8_000_000;
-const MAX_BYTES_PER_S: u64 = 400_000_000;
+const MAX_BYTES_PER_S: u64 = 100_000_000;
 /// What may leave at once after a pause, so that a late poll loses no time.
 const BURST_US: u64 = 4_000;
 /// A message without new credit for this long is dropped, since it keeps other responses from its recipient.
