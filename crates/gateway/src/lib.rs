@@ -9,6 +9,7 @@ mod blocking_pool;
 pub mod cancellation;
 mod classification;
 mod config;
+mod copy_budget;
 mod credentials;
 pub mod driver;
 mod history_service;
@@ -43,7 +44,7 @@ use meridel_iso20022::{BusinessTimeZone, MAX_FILE_BYTES};
 use meridel_types::DAY_MS;
 use tokio::{
     signal::unix::{SignalKind, signal},
-    sync::{Semaphore, watch},
+    sync::watch,
     time::sleep,
 };
 
@@ -51,6 +52,7 @@ use crate::{
     balances::BalanceGauges,
     blocking_pool::BlockingPool,
     config::GatewayConfig,
+    copy_budget::CopyBudget,
     credentials::{Credentials, serve_reloads},
     driver::Driver,
     history_service::HistoryService,
@@ -63,8 +65,6 @@ use crate::{
 const WORKER_THREAD_COUNT: usize = 4;
 /// Parsing takes several times the size of a file in memory.
 const MAX_PARSER_COUNT: usize = 4;
-/// The transfers of waiting retries that differ from their first copy. A further one gets its 202 at once.
-const MAX_WAITING_TRANSFER_COUNT: usize = 200_000;
 /// File descriptors for the journal, the index, the statements and name lookups.
 const RESERVED_FILE_COUNT: u64 = 256;
 /// A connection to each member's node for payments, the feed and lookups, and an attempt at a second address.
@@ -84,7 +84,7 @@ struct Gateway {
     /// The settings that apply to every request.
     parse_options: meridel_iso20022::ParseOptions,
     parsers: BlockingPool,
-    waiting_transfers: Semaphore,
+    copies: CopyBudget,
     file_parser: Arc<FileParser>,
     history: HistoryService,
 }
@@ -169,7 +169,7 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     let gateway = Arc::new(Gateway {
         parsers: BlockingPool::new(MAX_PARSER_COUNT),
         file_parser: Arc::new(FileParser::new(client.clone())),
-        waiting_transfers: Semaphore::new(MAX_WAITING_TRANSFER_COUNT),
+        copies: CopyBudget::new(),
         business_time_zone,
         parse_options,
         history,

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -106,6 +106,24 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
         // The runtime is shutting down.
         Err(Err(_)) => std::future::pending().await,
     }
+}
+
+/// Tells blocking work that its caller has gone.
+pub(crate) struct CallerHandle(Weak<()>);
+
+impl CallerHandle {
+    pub fn check_is_waiting(&self) -> Result<(), ClientError> {
+        self.0.upgrade().map(drop).ok_or_else(|| ClientError::Output("the caller has gone".into()))
+    }
+}
+
+/// Like [`run_blocking`], for long work that ends early if the future is dropped.
+pub(crate) async fn run_cancellable<T: Send + 'static>(
+    work: impl FnOnce(CallerHandle) -> T + Send + 'static,
+) -> T {
+    let caller = Arc::new(());
+    let handle = CallerHandle(Arc::downgrade(&caller));
+    run_blocking(move || work(handle)).await
 }
 
 fn format_directory_name(format_version: u32, bank: BankId) -> String {

@@ -10,7 +10,7 @@ use meridel_types::ErrorCode;
 use crate::{
     Freshness, HistoryIndex, IndexError,
     error::Result,
-    index::{View, run_blocking},
+    index::{View, run_cancellable},
     snapshot::Snapshot,
 };
 
@@ -54,12 +54,13 @@ impl HistoryIndex {
             result => result?,
         };
         let (query, verifier) = (query.clone(), Arc::clone(self.client.get_verifier()));
-        run_blocking(move || {
+        run_cancellable(move |caller| {
             let View { snapshot, coverage, .. } = view;
             let positions = scope.positions.clone();
             let mut builder =
                 StatementBuilder::new(&verifier, &query, coverage.ledger_time_ms, scope, output)?;
             for movement in snapshot.list_movements([query.currency].into_iter(), positions) {
+                caller.check_is_waiting()?;
                 builder.add_movement(movement?)?;
             }
             Ok(builder.finish()?)
@@ -114,7 +115,7 @@ impl HistoryIndex {
         }
         let (has_ended, index) = (query.check_period(view.coverage.ledger_time_ms)?, self.clone());
         view.coverage.ledger_time_ms = query.limit_ledger_time_ms(view.coverage.ledger_time_ms, confirmed_ms);
-        run_blocking(move || {
+        run_cancellable(move |caller| {
             let (snapshot, size) = (&view.snapshot, view.coverage.ledger_size);
             let balance = snapshot.find_balance(currency, size)?;
             if let Some(account) = account.filter(|account| account.balance != balance) {
@@ -123,9 +124,10 @@ impl HistoryIndex {
             }
             let start = snapshot.find_position_by_time(period_ms.start, size)?;
             let end = if has_ended { snapshot.find_position_by_time(period_ms.end, size)? } else { size };
-            snapshot
-                .list_movements([currency].into_iter(), start..end)
-                .try_for_each(|movement| movement.map(drop))?;
+            for movement in snapshot.list_movements([currency].into_iter(), start..end) {
+                caller.check_is_waiting()?;
+                movement?;
+            }
             let opening_balance = snapshot.find_balance(currency, start)?;
             let is_reopened = snapshot.state.has_reopened_period(period_ms.end, end);
             Ok((view, StatementScope { positions: start..end, opening_balance, is_reopened }))

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Parsing a shorter body takes less time than handing it to another thread.
-const MAX_INLINE_BODY_BYTES: usize = 8 << 10;
+pub(super) const MAX_INLINE_BODY_BYTES: usize = 8 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -18,12 +18,13 @@ use super::{
     HttpResult,
     admission::admit_message,
     build_refusal, convert_client_error,
-    parsing::{SubmitQuery, parse_message, select_body_type},
+    parsing::{MAX_INLINE_BODY_BYTES, SubmitQuery, parse_message, select_body_type},
     report::{Report, ReportFormat},
     tracking::TrackedPayment,
 };
 use crate::{
     Gateway,
+    copy_budget::Reservation,
     credentials::Token,
     driver::PendingCopyError,
     journal::{PaymentRequest, StoredPayment},
@@ -54,8 +55,14 @@ pub(super) async fn submit_payment(
     let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
     let (body_type, options, default_format) = select_body_type(&gateway, content_type, &query)?;
     let request = PaymentRequest { target: uri.to_string(), content_type: content_type.into(), body };
+    let is_large = request.body.len() > MAX_INLINE_BODY_BYTES;
+    let large_reservation = if is_large { Some(gateway.copies.reserve_unknown().await) } else { None };
     let report = match parse_message(&gateway, &request.body, body_type, options).await? {
         Ok(mut message) => {
+            let transfer_count = message.payment.batch.transfers.len();
+            let mut reservation =
+                large_reservation.map_or_else(|| gateway.copies.reserve_small(transfer_count), Ok)?;
+            reservation.shrink_to(transfer_count);
             let ignored_columns = std::mem::take(&mut message.ignored_columns);
             message.payment = message.payment.with_similar_allowed(query.allow_similar);
             message.payment.priority = query.priority.unwrap_or(message.payment.priority);
@@ -67,7 +74,7 @@ pub(super) async fn submit_payment(
                 }
             };
             drop(request);
-            tracked.wait_unless_held(&gateway, wait).await;
+            tracked.wait_unless_held(&gateway, &mut reservation, wait).await;
             let mut report = tracked.build_report(&gateway).await?;
             report.ignored_columns = ignored_columns;
             report
@@ -96,8 +103,9 @@ pub(super) async fn get_payment(
     Query(query): Query<ReportQuery>,
 ) -> HttpResult<Response> {
     let wait = convert_wait(query.wait_ms)?;
-    let mut tracked = get_tracked_payment(&gateway, batch_id).await?;
-    tracked.wait_for_progress(&gateway, wait, Progress::is_finished).await;
+    let mut reservation = gateway.copies.reserve_unknown().await;
+    let mut tracked = get_tracked_payment(&gateway, &mut reservation, batch_id).await?;
+    tracked.wait_for_progress(&gateway, &mut reservation, wait, Progress::is_finished).await;
     Ok(tracked.build_report(&gateway).await?.to_response(query.format))
 }
 
@@ -105,7 +113,9 @@ pub(super) async fn get_receipt_file(
     State(gateway): State<Arc<Gateway>>,
     Path(batch_id): Path<String>,
 ) -> HttpResult<Json<ReceiptFile>> {
-    let progress = get_tracked_payment(&gateway, batch_id.clone()).await?.progress.borrow().clone();
+    let mut reservation = gateway.copies.reserve_unknown().await;
+    let progress =
+        get_tracked_payment(&gateway, &mut reservation, batch_id.clone()).await?.progress.borrow().clone();
     let Progress::Finished(PaymentResult::Ordered(receipt)) = progress else {
         return Err(ErrorCode::NotFound.with(format!("batch {batch_id:?} has no receipt")).into());
     };
@@ -133,7 +143,11 @@ async fn build_receipt_file(client: &Client, receipt: Receipt) -> HttpResult<Jso
     Ok(Json(client.get_verifier().build_receipt_file(receipt)))
 }
 
-async fn get_tracked_payment(gateway: &Gateway, batch_id: String) -> Result<TrackedPayment, Error> {
+async fn get_tracked_payment(
+    gateway: &Gateway,
+    reservation: &mut Reservation<'_>,
+    batch_id: String,
+) -> Result<TrackedPayment, Error> {
     let error = reject_unknown_batch(&batch_id);
     let submitter = Arc::clone(&gateway.submitter);
     let track = move |stored: StoredPayment| TrackedPayment {
@@ -142,6 +156,7 @@ async fn get_tracked_payment(gateway: &Gateway, batch_id: String) -> Result<Trac
         progress: submitter.track_payment(stored, None),
     };
     let tracked = gateway.driver.journal.find_payment(batch_id, track).await?.ok_or(error)?;
+    reservation.shrink_to(tracked.payment.batch.transfers.len());
     let Progress::Finished(PaymentResult::Refused(refusal)) = tracked.progress.borrow().clone() else {
         return Ok(tracked);
     };

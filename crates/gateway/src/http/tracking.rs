@@ -6,7 +6,9 @@ use meridel_types::Error;
 use tokio::sync::watch;
 
 use super::report::Report;
-use crate::{Gateway, message::Payment, result::PaymentResult, scheduler::Progress};
+use crate::{
+    Gateway, copy_budget::Reservation, message::Payment, result::PaymentResult, scheduler::Progress,
+};
 
 /// The wait for the first check of a payment that cannot settle within `wait_ms`. That check may refuse it.
 const HELD_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,6 +29,7 @@ impl TrackedPayment {
     pub async fn wait_for_progress(
         &mut self,
         gateway: &Gateway,
+        reservation: &mut Reservation<'_>,
         wait: Duration,
         is_reached: impl FnMut(&Progress) -> bool,
     ) {
@@ -47,13 +50,17 @@ impl TrackedPayment {
             }
             None => self.payment.batch.transfers.len(),
         };
-        if let Ok(_permit) = gateway.waiting_transfers.try_acquire_many(transfer_count as u32) {
-            let _ = tokio::time::timeout(wait, self.progress.wait_for(is_reached)).await.map(drop);
-        }
+        let progress = async { self.progress.wait_for(is_reached).await.map(drop) };
+        reservation.wait_outside(transfer_count, tokio::time::timeout(wait, progress)).await;
     }
 
     /// Waits for the result, unless the payment is held for longer than `wait`.
-    pub async fn wait_unless_held(&mut self, gateway: &Gateway, wait: Duration) {
+    pub async fn wait_unless_held(
+        &mut self,
+        gateway: &Gateway,
+        reservation: &mut Reservation<'_>,
+        wait: Duration,
+    ) {
         let find_end_ms =
             || Some(gateway.submitter.reader.get_time().estimate_time_ms()? + wait.as_millis() as u64);
         let is_beyond_wait = |time_ms| find_end_ms().is_some_and(|end_ms| time_ms > end_ms);
@@ -62,6 +69,7 @@ impl TrackedPayment {
             |progress: &Progress| progress.is_finished() || is_beyond_wait(progress.get_earliest_ms());
         self.wait_for_progress(
             gateway,
+            reservation,
             if is_early { wait.min(HELD_CHECK_TIMEOUT) } else { wait },
             is_reached,
         )

@@ -522,3 +522,42 @@ async fn feed_and_statements_need_no_usable_index() {
         .unwrap_err();
     assert!(matches!(error, IndexError::Io { .. }), "{error}");
 }
+
+/// Reports the length of each write, and blocks until the test has received it.
+struct ReportingWriter(tokio::sync::mpsc::Sender<usize>);
+
+impl std::io::Write for ReportingWriter {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.blocking_send(bytes.len()).unwrap();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn abandoned_statement_stops() {
+    let fixture = Fixture::start(0).await;
+    (0..4).for_each(|number| fixture.pay_own_bank(&format!("b-{number}"), &[1; 10_000]));
+    let query = StatementQuery { format: StatementFormat::Csv, ..build_statement_query(0..u64::MAX) };
+    let mut byte_counts = Vec::new();
+    for is_abandoned in [false, true] {
+        let ((sender, mut lengths), index) = (tokio::sync::mpsc::channel(1), fixture.open_index());
+        let query = query.clone();
+        let task = tokio::spawn(async move {
+            index.write_statement(&query, Freshness::Fresh, ReportingWriter(sender)).await
+        });
+        let mut byte_count = lengths.recv().await.unwrap();
+        if is_abandoned {
+            task.abort();
+            assert!(task.await.unwrap_err().is_cancelled());
+        }
+        while let Some(length) = lengths.recv().await {
+            byte_count += length;
+        }
+        byte_counts.push(byte_count);
+    }
+    assert!(byte_counts[1] < byte_counts[0] / 2, "{byte_counts:?}");
+}
