@@ -65,6 +65,8 @@ use crate::{
 const WORKER_THREAD_COUNT: usize = 4;
 /// Parsing takes several times the size of a file in memory.
 const MAX_PARSER_COUNT: usize = 4;
+/// Longer than that of the usual load balancers, which answer 502 if the server closes a connection that they reuse.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 /// File descriptors for the journal, the index, the statements and name lookups.
 const RESERVED_FILE_COUNT: u64 = 256;
 /// A connection to each member's node for payments, the feed and lookups, and an attempt at a second address.
@@ -202,7 +204,7 @@ fn bind_server(config: &GatewayConfig, tls: Option<ServerConfig>, member_count: 
         ..Limits::default()
     };
     limits.fit_file_limit(RESERVED_FILE_COUNT + FILES_PER_MEMBER * member_count as u64, 1)?;
-    HttpServer::bind(config.listen, tls, limits)
+    Ok(HttpServer::bind(config.listen, tls, limits)?.with_idle_timeout(IDLE_TIMEOUT))
 }
 
 /// Prunes by a ledger time that the local clock does not contradict, so neither deletes anything alone.

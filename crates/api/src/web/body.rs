@@ -1,5 +1,7 @@
 //! Request and response bodies, which count against the client's memory quota.
 
+use std::time::Duration;
+
 use axum::{
     body::{Body, HttpBody},
     extract::{FromRequest, Request},
@@ -10,12 +12,15 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use meridel_types::{Error, ErrorCode};
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
 
 use super::{ConnectionInfo, HttpError};
 use crate::memory::Reservation;
 
 /// A response up to this size fits the socket's buffer and is not counted.
 const SMALL_RESPONSE_BYTES: u64 = 64 << 10;
+/// A body that arrives at this rate never times out. A client that trickles bytes cannot hold memory for long.
+const MIN_BYTES_PER_SECOND: u32 = 16 << 10;
 
 /// A complete body of at most `MAX_BYTES`. It counts against the quota until it is dropped.
 pub struct LimitedBody<const MAX_BYTES: usize>(pub Bytes);
@@ -37,11 +42,9 @@ impl<S: Sync, const MAX_BYTES: usize> FromRequest<S> for LimitedBody<MAX_BYTES> 
     async fn from_request(request: Request, _state: &S) -> Result<Self, HttpError> {
         let connection = request.extensions().get::<ConnectionInfo>().expect("HttpServer adds the extension");
         let (limits, mut reservation) = (connection.limits, connection.permit.create_reservation());
-        let transfer = collect_body(request.into_body(), MAX_BYTES, &mut reservation);
-        let bytes = tokio::time::timeout(limits.get_transfer_timeout(), transfer).await.map_err(|_| {
-            let message = format!("the body was incomplete after {} ms", limits.transfer_timeout_ms);
-            HttpError { status: StatusCode::REQUEST_TIMEOUT, error: ErrorCode::Timeout.with(message) }
-        })??;
+        let bytes =
+            collect_body(request.into_body(), MAX_BYTES, limits.get_transfer_timeout(), &mut reservation)
+                .await?;
         Ok(Self(Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation })))
     }
 }
@@ -49,19 +52,26 @@ impl<S: Sync, const MAX_BYTES: usize> FromRequest<S> for LimitedBody<MAX_BYTES> 
 async fn collect_body(
     mut body: Body,
     max_bytes: usize,
+    timeout: Duration,
     reservation: &mut Reservation,
-) -> Result<Bytes, Error> {
-    let mut bytes = Vec::new();
+) -> Result<Bytes, HttpError> {
+    let (mut bytes, mut deadline) = (Vec::new(), Instant::now() + timeout);
     loop {
         if body.size_hint().lower().saturating_add(bytes.len() as u64) > max_bytes as u64 {
-            return Err(ErrorCode::TooLarge.with(format!("the body exceeds {max_bytes} bytes")));
+            return Err(ErrorCode::TooLarge.with(format!("the body exceeds {max_bytes} bytes")).into());
         }
-        let Some(frame) = body.frame().await else { return Ok(bytes.into()) };
+        let frame = timeout_at(deadline, body.frame()).await.map_err(|_| {
+            let message = format!("the body was incomplete after {} bytes: it stopped for {} ms, or fell that far behind {MIN_BYTES_PER_SECOND} bytes/s", bytes.len(), timeout.as_millis());
+            HttpError { status: StatusCode::REQUEST_TIMEOUT, error: ErrorCode::Timeout.with(message) }
+        })?;
+        let Some(frame) = frame else { return Ok(bytes.into()) };
         let frame =
             frame.map_err(|error| ErrorCode::Malformed.with(format!("cannot read the body: {error}")))?;
         if let Some(chunk) = frame.data_ref() {
             reservation.try_grow(chunk.len())?;
             bytes.extend_from_slice(chunk);
+            let earned = Duration::from_secs(chunk.len() as u64) / MIN_BYTES_PER_SECOND;
+            deadline = (deadline + earned).min(Instant::now() + timeout);
         }
     }
 }

@@ -6,7 +6,7 @@ mod browser;
 mod certificate;
 mod error;
 
-use std::{convert::Infallible, net::SocketAddr, sync::Arc};
+use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -51,6 +51,8 @@ pub struct HttpServer {
     listener: Listener,
     tls: TlsSlot,
     limits: Limits,
+    /// Until the head of the next request is complete.
+    idle_timeout: Duration,
 }
 
 /// The TLS configuration that a server uses for new connections.
@@ -84,7 +86,17 @@ impl HttpServer {
             "{address} is not on loopback, so it needs TLS"
         );
         let listener = Listener::bind(address, tls.is_some(), ConnectionTable::new(limits, budgets))?;
-        Ok(Self { listener, tls: TlsSlot(watch::Sender::new(tls.map(Arc::new))), limits })
+        Ok(Self {
+            listener,
+            tls: TlsSlot(watch::Sender::new(tls.map(Arc::new))),
+            limits,
+            idle_timeout: limits.get_transfer_timeout(),
+        })
+    }
+
+    #[must_use]
+    pub fn with_idle_timeout(self, idle_timeout: Duration) -> Self {
+        Self { idle_timeout, ..self }
     }
 
     pub fn get_tls_slot(&self) -> TlsSlot {
@@ -104,8 +116,14 @@ impl HttpServer {
             let (socket, permit) = self.listener.accept(error::encode_refusal).await;
             while connections.try_join_next().is_some() {}
             let acceptor = self.tls.0.borrow().clone().map(TlsAcceptor::from);
-            let connection =
-                serve_connection(socket, Arc::clone(&permit), acceptor, self.limits, router.clone());
+            let connection = serve_connection(
+                socket,
+                Arc::clone(&permit),
+                acceptor,
+                self.limits,
+                self.idle_timeout,
+                router.clone(),
+            );
             connections.spawn(async move { permit.run_until_eviction(connection).await });
         }
     }
@@ -116,6 +134,7 @@ async fn serve_connection(
     permit: Arc<ConnectionPermit>,
     acceptor: Option<TlsAcceptor>,
     limits: Limits,
+    idle_timeout: Duration,
     router: Router,
 ) -> Option<()> {
     let is_tls = acceptor.is_some();
@@ -130,7 +149,7 @@ async fn serve_connection(
     });
     let parts = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(limits.get_transfer_timeout())
+        .header_read_timeout(idle_timeout)
         .max_buf_size(MAX_BUFFER_BYTES)
         .serve_connection(TokioIo::new(Box::pin(transport)), service)
         .without_shutdown()

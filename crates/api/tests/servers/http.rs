@@ -99,6 +99,24 @@ async fn slow_clients_are_disconnected() {
 }
 
 #[tokio::test]
+async fn only_a_steady_body_outlasts_the_transfer_timeout() {
+    use tokio::io::AsyncWriteExt;
+
+    let api = TestApi::start(|config| config.limits.transfer_timeout_ms = 2_000).await;
+    // Spaces are no JSON, so a complete body gets 400.
+    for (chunk_bytes, expected_status) in [(16 << 10, 400), (1, 408)] {
+        let (mut socket, length) = (api.open_http().await, format!("content-length: {}", 31 * chunk_bytes));
+        let chunk = vec![b' '; chunk_bytes];
+        send_http(&mut socket, "POST /v1/batches", &[&length], &chunk).await;
+        for _ in 0..30 {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            _ = socket.write_all(&chunk).await;
+        }
+        assert_eq!(receive_http(&mut socket).await.to_error().0, expected_status);
+    }
+}
+
+#[tokio::test]
 async fn connections_and_bodies_past_a_limit_are_overloaded() {
     let api = TestApi::start(|config| {
         config.limits.max_connections = 1;

@@ -4,8 +4,10 @@ use std::{
     time::Duration,
 };
 
+use meridel_client::StatementQuery;
 use meridel_client::{Client, ClientError, ClientOptions, get_unix_ms};
 use meridel_index::{FeedQuery, Freshness, HistoryIndex, IndexError, LookupKey, LookupQuery};
+use meridel_iso20022::StatementFormat;
 use meridel_types::{
     Batch, DAY_MS, Date, ErrorCode, Item, MotionAction,
     api::{Request, Response},
