@@ -65,14 +65,23 @@ impl Reservation<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
-
-    use futures_util::FutureExt;
+    use std::{
+        future::pending,
+        pin::pin,
+        task::{Context, Poll, Waker},
+    };
 
     use super::*;
 
+    fn poll_once<F: Future>(future: F) -> Option<F::Output> {
+        match pin!(future).poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(output) => Some(output),
+            Poll::Pending => None,
+        }
+    }
+
     fn reserve_all(budget: &CopyBudget) -> Vec<Reservation<'_>> {
-        std::iter::from_fn(|| budget.reserve_unknown().now_or_never()).take(1000).collect()
+        std::iter::from_fn(|| poll_once(budget.reserve_unknown())).take(1000).collect()
     }
 
     #[test]
@@ -92,11 +101,11 @@ mod tests {
         let mut files = reserve_all(&budget);
         let waits = files.iter_mut().map(|file| file.wait_outside(MAX_TRANSFER_COUNT, pending::<()>()));
         let mut waits = Vec::from_iter(waits.map(Box::pin));
-        assert!(waits.iter_mut().all(|wait| wait.now_or_never().is_none()));
+        assert!(waits.iter_mut().all(|wait| poll_once(wait).is_none()));
         let mut others = reserve_all(&budget);
         assert_eq!(others.len(), 20);
-        assert!(others[0].wait_outside(1, pending::<()>()).now_or_never().is_some());
-        assert!(others[1].wait_outside(0, async {}).now_or_never().is_some());
+        assert!(poll_once(others[0].wait_outside(1, pending::<()>())).is_some());
+        assert!(poll_once(others[1].wait_outside(0, async {})).is_some());
         assert!(reserve_all(&budget).is_empty());
     }
 }

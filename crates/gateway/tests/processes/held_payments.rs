@@ -184,6 +184,27 @@ fn waiting_requests_share_their_payment() {
 }
 
 #[apply(register_test!)]
+fn concurrent_reports_on_one_file_take_bounded_memory() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    // The rejected transfer makes each report wait for the journal a second time.
+    let payments = [&[(0, meridel_types::MAX_AMOUNT)][..], &[(0, 1); 9_999]].concat();
+    assert_eq!(gateway.post_json("", &build_json("large", &payments)).status, 200);
+    let read_peak_mib = || {
+        let text = std::fs::read_to_string(format!("/proc/{}/status", gateway.get_process_id())).unwrap();
+        text.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
+    };
+    let initial_mib = read_peak_mib();
+    std::thread::scope(|scope| {
+        for _ in 0..200 {
+            scope.spawn(|| assert!([200, 429].contains(&gateway.get_path("/v1/payments/large").status)));
+        }
+    });
+    let growth_mib = read_peak_mib() - initial_mib;
+    assert!(growth_mib < 500, "200 reports took {growth_mib} MiB");
+}
+
+#[apply(register_test!)]
 fn payment_whose_date_is_unorderable_when_it_is_due_is_not_held() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
