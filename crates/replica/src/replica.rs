@@ -136,7 +136,7 @@ impl<S: Store> Replica<S> {
             epoch,
             log: LogState::default(),
             recovery: Recovery::default(),
-            pacemaker: Pacemaker::default(),
+            pacemaker: Pacemaker::new(now.monotonic_us),
             peers: Peers::default(),
             deferred: Deferred::default(),
             catch_up: CatchUp::default(),
@@ -395,7 +395,7 @@ impl<S: Store> Replica<S> {
         }
         self.throttle_indebted_peers();
         let is_waiting_to_propose = self.is_leader() && self.lanes.has_unordered_batches();
-        if self.view.commit_timer.is_running()
+        if self.pacemaker.is_awaiting_commit()
             || self.has_waiting_work()
             || is_waiting_to_propose
             || self.reads.has_unmarked_reads()

@@ -16,14 +16,7 @@ use crate::{
     data_path::leader_budgets::BlockBudget,
     ordering::chain::BlockKey,
     overlay::{aggregation::Aggregation, publishing::Publishing, relay::Relaying},
-    view_change::{commit_timer::CommitTimer, handover::Grant},
 };
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Complaint {
-    pub through_view: u64,
-    pub time_us: u64,
-}
 
 /// The newest certificates that one voter signed.
 #[derive(Clone, Debug, Default)]
@@ -45,7 +38,6 @@ pub(crate) struct EpochState {
     pub timeout_certificate: Option<Verified<TimeoutCertificate>>,
     pub tally: Tally,
     pub timeouts: TimeoutTally,
-    pub complaints: BTreeMap<VoterIndex, Complaint>,
     /// The leaders' statements on the newest blocks that this node has held, by height and view.
     pub proposals: BTreeMap<(u64, u64), SignedStatement>,
     pub witnesses: Vec<Witnesses>,
@@ -71,7 +63,6 @@ impl EpochState {
             timeout_certificate: None,
             tally: Tally::default(),
             timeouts: TimeoutTally::default(),
-            complaints: BTreeMap::new(),
             proposals: BTreeMap::new(),
             other_voters,
             other_observers,
@@ -101,19 +92,11 @@ pub(crate) struct ViewState {
     pub number: u64,
     pub leader: BankId,
     pub started_us: u64,
-    pub commit_timer: CommitTimer,
-    pub first_entry_us: Option<u64>,
-    /// When a member without a vote first reported overdue work.
-    pub first_observer_request_us: Option<u64>,
-    pub needs_handover: bool,
     /// Since when this node has had a backlog while the leader withholds credit.
     pub credit_withheld_since_us: Option<u64>,
     pub omissions: crate::data_path::omissions::Omissions,
     pub next_starvation_check_us: u64,
     pub next_recheck_us: u64,
-    pub has_invalid_proposal: bool,
-    pub has_commit_timer_expired: bool,
-    pub has_work_timer_expired: bool,
     /// The leader's last block, and when it proposed it.
     pub last_proposal: Option<(BlockKey, u64)>,
     /// What the leader's last block has skipped.
@@ -128,10 +111,8 @@ pub(crate) struct ViewState {
     pub publishing: Publishing,
     pub relaying: Relaying,
     pub aggregation: Aggregation,
-    /// When to repeat this node's timeout and handover request, once they have been sent.
+    /// When to repeat this node's timeout, once it has been sent.
     pub next_timeout_us: Option<u64>,
-    pub next_handover_request_us: Option<u64>,
-    pub sent_grant: Option<(Grant, u64)>,
 }
 
 impl ViewState {
@@ -141,17 +122,10 @@ impl ViewState {
             number,
             leader: epoch.find_leader(number),
             started_us: now_us,
-            commit_timer: CommitTimer::new(now_us),
-            first_entry_us: None,
-            first_observer_request_us: None,
-            needs_handover: false,
             credit_withheld_since_us: None,
             omissions: Default::default(),
             next_starvation_check_us: 0,
             next_recheck_us: 0,
-            has_invalid_proposal: false,
-            has_commit_timer_expired: false,
-            has_work_timer_expired: false,
             last_proposal: None,
             last_skipped_bytes: 0,
             unpublished_vote: None,
@@ -162,8 +136,6 @@ impl ViewState {
             relaying: Relaying::default(),
             aggregation: Aggregation::default(),
             next_timeout_us: None,
-            next_handover_request_us: None,
-            sent_grant: None,
         }
     }
 }

@@ -67,7 +67,7 @@ impl<S: Store> Replica<S> {
         self.pulls.insert_cut(key, Arc::clone(cut), justification, self.now.monotonic_us);
         if header.view == self.view.number {
             self.pacing.record_grant(cut.credit_bytes);
-            self.view.commit_timer.record_proposal(self.now.monotonic_us);
+            self.pacemaker.record_proposal(self.now.monotonic_us);
         }
         Ok(Disposition::Done)
     }

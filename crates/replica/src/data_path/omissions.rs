@@ -53,7 +53,7 @@ impl<S: Store> Replica<S> {
         let (now_us, timeout_us) = (self.now.monotonic_us, self.compute_base_timeout_us().max(1));
         let omissions = &mut self.view.omissions;
         // A faulty relay may have withheld the blocks.
-        if self.view.commit_timer.is_running() || self.catch_up.is_behind {
+        if self.pacemaker.is_awaiting_commit() || self.catch_up.is_behind {
             omissions.busy_us = now_us;
         }
         let Some(since_us) = self.outbox.find_wait_start_us(omissions.proposed_placement_us) else {

@@ -9,10 +9,8 @@ use meridel_types::{
 };
 
 use crate::{
-    Fallible, FatalError, MarkedBlock, Message, Output, Replica, Store,
-    ordering::chain::Chain,
-    persistence::log::Record,
-    state::{EpochState, ViewState},
+    Fallible, FatalError, MarkedBlock, Message, Output, Replica, Store, ordering::chain::Chain,
+    persistence::log::Record, state::EpochState,
 };
 
 impl<S: Store> Replica<S> {
@@ -88,7 +86,6 @@ impl<S: Store> Replica<S> {
             self.requests.complete_waiters(&key, position, Some(entry));
         }
         self.log.stored_size += entries.len() as u64;
-        self.view.first_entry_us.get_or_insert(self.now.monotonic_us);
         self.pacemaker.record_entries(self.now.monotonic_us);
         self.add_to_counter("committed_entries", entries.len() as u64);
     }
@@ -152,11 +149,8 @@ impl<S: Store> Replica<S> {
             self.restore_duplicate_table()?;
         }
         let block_budget = self.view.block_budget.build_successor();
-        self.view = ViewState {
-            block_budget,
-            follows_timely_view: true,
-            ..ViewState::new(&self.epoch, self.now.monotonic_us)
-        };
+        self.reset_view();
+        (self.view.block_budget, self.view.follows_timely_view) = (block_budget, true);
         self.admission.is_governance_check_due = true;
         self.count_event("epoch_changes");
         if !self.log.is_replaying {
@@ -172,9 +166,7 @@ impl<S: Store> Replica<S> {
         }
         self.outputs.push(Output::Members(Arc::clone(&self.epoch.members)));
         self.restart_data_path();
-        self.pacemaker.handovers.start_epoch();
-        self.pacemaker.own_complaint = None;
-        self.start_view();
+        self.start_first_view();
         if !self.is_recovering() {
             self.report_epoch();
         }

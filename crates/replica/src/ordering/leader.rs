@@ -120,7 +120,7 @@ impl<S: Store> Replica<S> {
             }
             true => usize::MAX,
             false => {
-                (self.view.block_budget.get_byte_count() / self.pacemaker.commit_backoff.get_factor())
+                (self.view.block_budget.get_byte_count() / self.pacemaker.get_commit_backoff_factor())
                     as usize
             }
         };

@@ -241,7 +241,9 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn reject_block(&mut self, sender: BankId, header: &Header) {
         self.pulls.remove_block(compute_block_key(header));
-        self.view.has_invalid_proposal |= header.view == self.view.number;
+        if header.view == self.view.number {
+            self.pacemaker.record_invalid_proposal();
+        }
         self.due.view_review = true;
         self.count_event("invalid_blocks");
         self.ban_peer(sender, "invalid block");
@@ -323,7 +325,7 @@ impl<S: Store> Replica<S> {
         self.chain.insert_block(block, protected);
         self.latency.record_event(key, BlockEvent::Executed, self.now.monotonic_us);
         if header.view == self.view.number {
-            self.view.commit_timer.record_proposal(self.now.monotonic_us);
+            self.pacemaker.record_proposal(self.now.monotonic_us);
             self.record_ordered_block(key);
         }
         self.due.deferred_retry = true;

@@ -18,7 +18,7 @@ use crate::{
     execution::{check_certified_state, execute_block},
     ordering::chain::{Chain, compute_block_key},
     persistence::{encoded_entries::DecodedEntries, store::ignore_missing_data},
-    state::{EpochState, ViewState},
+    state::EpochState,
     sync::state_sync::SnapshotRecord,
 };
 
@@ -410,7 +410,7 @@ impl<S: Store> Replica<S> {
             &self.config.voting_keys,
         );
         self.epoch = EpochState::new(&ledger, signer, self.config.bank);
-        self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
+        self.reset_view();
         self.chain = Chain::new(ledger, genesis);
         self.load_table_state(&snapshot.records)?;
         if let Some(certificate) = snapshot.commit.map(Verified::assume_verified) {

@@ -1,9 +1,12 @@
 //! The timers, complaints, timeouts and handovers that end a view.
+//!
+//! [`pacemaker::Pacemaker`] decides, and `routing` connects it to the replica.
 
-pub(crate) mod backoff;
-pub(crate) mod commit_timer;
-pub(crate) mod handover;
-pub(crate) mod lateness;
-pub(crate) mod overdue;
+mod backoff;
+mod context;
+mod handover;
+mod lateness;
 pub(crate) mod pacemaker;
-pub(crate) mod timeouts;
+mod routing;
+mod timeouts;
+mod timers;

@@ -20,7 +20,7 @@ use crate::{
     data_path::timing::select_reached_value,
     ordering::chain::{Chain, compute_block_key},
     persistence::{encoded_entries::DecodedEntries, log::Record, store::ignore_missing_data},
-    state::{EpochState, ViewState},
+    state::EpochState,
     sync::continuity::{Anchor, is_own_prefix},
 };
 
@@ -306,7 +306,7 @@ impl<S: Store> Replica<S> {
         self.drop_batches_of_replaced_keys(ledger);
         self.epoch = EpochState::new(ledger, signer, self.config.bank);
         self.chain = Chain::new(ledger.clone(), genesis);
-        self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
+        self.reset_view();
         if !self.log.is_replaying {
             self.announce_epoch();
             self.restart_recovery();

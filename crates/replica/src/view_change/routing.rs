@@ -1,0 +1,285 @@
+//! Passes the replica's events and measurements to the pacemaker, and carries out its actions.
+
+use meridel_consensus::Fence;
+use meridel_types::{BankId, Rank, TimeoutCertificate, Verified};
+
+use super::{
+    context::{Leaders, ViewContext},
+    handover::Grant,
+    pacemaker::ViewAction,
+};
+use crate::{
+    Fallible, Message, Replica, Store,
+    data_path::inline_work::InlineWork,
+    peers::Peers,
+    persistence::log::Record,
+    state::{EpochState, ViewState},
+};
+
+const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
+
+struct KnownLeaders<'a> {
+    epoch: &'a EpochState,
+    peers: &'a Peers,
+    inline_work: &'a InlineWork,
+    now_us: u64,
+}
+
+impl Leaders for KnownLeaders<'_> {
+    fn find_leader(&self, view: u64) -> BankId {
+        self.epoch.find_leader(view)
+    }
+
+    fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool {
+        let Some(peer) = self.peers.by_bank.get(&bank) else { return false };
+        // With more than f proofs waiting, skipping the accused could skip every leader.
+        let has_pending_proof = self.inline_work.has_proof(bank)
+            && self.inline_work.get_proof_count() <= self.epoch.membership.get_fault_bound().into();
+        has_pending_proof
+            || !peer.is_connected
+            || self.now_us < peer.restoring_until_us
+            || peer.silent_since_us.is_some_and(|since_us| self.now_us >= since_us + timeout_us)
+    }
+}
+
+impl<S: Store> Replica<S> {
+    fn build_view_context(&self) -> ViewContext {
+        let (view, membership) = (self.view.number, &self.epoch.membership);
+        let is_root_in_view = self.chain.root.get_rank().view == view;
+        ViewContext {
+            now_us: self.now.monotonic_us,
+            own_bank: self.config.bank,
+            fault_bound: membership.get_fault_bound(),
+            has_lanes: self.has_lanes(),
+            uses_relays: self.uses_relays(),
+            view,
+            leader: self.view.leader,
+            view_started_us: self.view.started_us,
+            is_certified: self.epoch.highest.as_ref().is_some_and(|highest| highest.header.view == view),
+            is_root_in_view,
+            has_commit: is_root_in_view && self.chain.commit.is_some(),
+            has_pending_block: self.chain.get_blocks().any(|block| block.proposal.header.view == view),
+            is_following: self.is_following(),
+            can_lead: self.can_lead(),
+            has_timed_out: self.epoch.signer.has_timed_out(),
+            has_waiting_work: self.has_waiting_work(),
+            base_timeout_us: self.compute_base_timeout_us(),
+            round_trip_us: self.peers.round_trip_us,
+            block_interval_us: self.choose_block_interval_us(),
+            prepare_us: self.pacing.get_prepare_us(),
+            resend_interval_us: self.compute_resend_interval_us(),
+            term_us: 1000 * self.config.settings.leader_term_ms,
+        }
+    }
+
+    /// The timeout follows only what this node measures, so a leader cannot buy time with bytes.
+    pub(crate) fn compute_base_timeout_us(&self) -> u64 {
+        let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
+        // Pings show a new queue only after a round over all voters.
+        let round_trip_us =
+            self.peers.round_trip_us.max(self.peers.distance_us + inbound_queue_us + outbound_queue_us);
+        let measured_us = 4 * (round_trip_us + self.log.estimate_sync_time_us(self.now.monotonic_us));
+        let size_allowance_us = 1000 * self.epoch.membership.get_voter_count().saturating_sub(32) as u64;
+        1000 * self.config.settings.min_view_timeout_ms
+            + measured_us.min(MAX_MEASURED_ALLOWANCE_US)
+            + size_allowance_us
+    }
+
+    pub(crate) fn compute_view_timeout_us(&self) -> u64 {
+        self.compute_base_timeout_us() * self.pacemaker.get_commit_backoff_factor()
+    }
+
+    /// Returns the interval at which a message to all voters is repeated.
+    pub(crate) fn compute_resend_interval_us(&self) -> u64 {
+        1000 * self.epoch.membership.get_voter_count().max(100) as u64
+    }
+
+    /// Returns the interval at which inline work is sent to the leader again.
+    pub(crate) fn compute_forward_interval_us(&self) -> u64 {
+        self.pacemaker.compute_forward_interval_us(&self.build_view_context())
+    }
+
+    pub(crate) fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool {
+        let Self { epoch, peers, inline_work, now, .. } = self;
+        KnownLeaders { epoch, peers, inline_work, now_us: now.monotonic_us }.is_suspected(bank, timeout_us)
+    }
+
+    /// Runs for the first cut of `view`, even if this node has just left that view.
+    pub(crate) fn record_first_cut(&mut self, view: u64) {
+        self.pacemaker.record_first_cut(&self.build_view_context(), view, self.epoch.find_leader(view));
+    }
+
+    /// Runs before a prepare certificate of `view` becomes the highest.
+    pub(crate) fn restart_timer_at_first_certificate(&mut self, view: u64) {
+        if view == self.view.number && self.epoch.signer.get_highest().get_rank() < (Rank { view, height: 1 })
+        {
+            self.pacemaker.record_first_certificate(&self.build_view_context());
+        }
+    }
+
+    /// Runs after a commit in the current view.
+    pub(crate) fn restart_view_timer(&mut self) {
+        let oldest = self.chain.get_blocks().find(|block| block.proposal.header.view == self.view.number);
+        let oldest_us =
+            oldest.map(|block| block.received_us).or(self.pulls.find_oldest_cut_us(self.view.number));
+        self.pacemaker.record_commit(&self.build_view_context(), oldest_us);
+    }
+
+    /// Compares the waits that the data path measures with their limits, which reveals a slow or a censoring leader.
+    pub(crate) fn review_waiting_work(&mut self) -> Fallible {
+        let context = self.build_view_context();
+        let waits = self.review_waits(self.pacemaker.compute_wait_limits(&context))?;
+        self.pacemaker.record_waits(&context, waits);
+        Ok(())
+    }
+
+    pub(crate) fn handle_complaint(&mut self, sender: BankId, through_view: u64) {
+        if self.find_voter(sender).is_some() && through_view >= self.view.number {
+            self.pacemaker.record_complaint(sender, through_view, self.now.monotonic_us);
+            self.due.view_review = true;
+        }
+    }
+
+    pub(crate) fn handle_handover_request(&mut self, sender: BankId, fence: u64) {
+        if self.find_voter(sender).is_none() {
+            if fence == self.view.number && !self.has_lanes() {
+                self.pacemaker.record_observer_request(self.now.monotonic_us);
+            }
+        } else if (self.view.number..=self.view.number + 1).contains(&fence) {
+            self.pacemaker.record_handover_request(sender, fence);
+            self.due.view_review = true;
+        }
+    }
+
+    pub(crate) fn handle_handover_grant(&mut self, sender: BankId, requester: BankId, through_view: u64) {
+        let is_voter = |bank| self.find_voter(bank).is_some();
+        if is_voter(sender) && is_voter(requester) && through_view >= self.view.number {
+            self.pacemaker.record_handover_grant(sender, Grant { requester, through_view });
+            self.due.view_review = true;
+        }
+    }
+
+    pub(crate) fn review_view(&mut self) -> Fallible {
+        self.build_timeout_certificate()?;
+        let is_voter = self.epoch.signer.get_index().is_some();
+        // Voters can watch only the small batches of a member without a vote.
+        if is_voter || (self.pacemaker.needs_handover() && !self.has_lanes()) {
+            let fence = match self.epoch.signer.get_fence() {
+                Fence::Set { view, .. } => Some(view),
+                Fence::Unknown | Fence::Absent => None,
+            };
+            let request = self.pacemaker.poll_handover_request(&self.build_view_context(), fence);
+            request.into_iter().for_each(|action| self.perform_view_action(action));
+        }
+        if !is_voter {
+            return Ok(());
+        }
+        self.send_complaint();
+        let signer = &self.epoch.signer;
+        if !signer.has_timed_out()
+            && !signer.has_lost_data()
+            && !self.is_recovering()
+            && self.is_view_abandoned()
+        {
+            self.epoch.signer.begin_timeout(self.view.number);
+            self.append_record(&Record::Timeout { view: self.view.number })?;
+            self.log.is_sync_needed = true;
+            self.packets.expedite_packets();
+            self.schedule_acknowledgments();
+            self.count_event("timeouts");
+        }
+        self.send_timeout();
+        Ok(())
+    }
+
+    pub(super) fn is_view_abandoned(&self) -> bool {
+        let voters = self.epoch.timeouts.collect_voters(self.view.number);
+        let banks = voters.iter().map(|voter| self.epoch.get_bank(voter));
+        self.pacemaker.is_view_abandoned(&self.build_view_context(), banks)
+    }
+
+    pub(super) fn send_complaint(&mut self) {
+        let context = self.build_view_context();
+        let Self { pacemaker, epoch, peers, inline_work, .. } = self;
+        let leaders = KnownLeaders { epoch, peers, inline_work, now_us: context.now_us };
+        pacemaker
+            .poll_complaint(&context, &leaders)
+            .into_iter()
+            .for_each(|action| self.perform_view_action(action));
+    }
+
+    fn perform_view_action(&mut self, action: ViewAction) {
+        let (epoch, view) = (self.epoch.membership.get_epoch(), self.view.number);
+        match action {
+            ViewAction::Complain { through_view, cause, is_first, is_handover } => {
+                if is_first {
+                    let (cause, timeout_us) = (cause.get_description(), self.compute_base_timeout_us());
+                    tracing::info!(view, leader = %self.view.leader, cause, timeout_us, "asking for a new leader");
+                    self.add_to_counter("handovers", is_handover.into());
+                }
+                self.send_to_voters(Message::Complaint { epoch, through_view });
+                self.due.view_review = true;
+                self.count_event("complaints");
+            }
+            ViewAction::RequestHandover { fence, is_for_leaders } => {
+                let mut recipients = self.epoch.other_voters.clone();
+                if is_for_leaders {
+                    recipients
+                        .retain(|bank| (view..=fence).any(|view| self.epoch.find_leader(view) == *bank));
+                }
+                self.send_message(recipients, Message::HandoverRequest { epoch, fence });
+            }
+            ViewAction::GrantHandover(Grant { requester, through_view }) => {
+                self.send_to_voters(Message::HandoverGrant { epoch, through_view, requester })
+            }
+            ViewAction::Ping(bank) => self.send_ping(bank),
+            ViewAction::RestartInlineTimers => self.inline_work.mark_unordered(),
+        }
+    }
+
+    /// Replaces the view's state by that of the signer's view.
+    pub(crate) fn reset_view(&mut self) {
+        self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
+        self.pacemaker.reset_view(self.now.monotonic_us);
+    }
+
+    /// Resets the view's state if the signer has entered a new view.
+    pub(crate) fn follow_view(&mut self, timeout_certificate: Option<&Verified<TimeoutCertificate>>) {
+        if self.epoch.signer.get_view() == self.view.number {
+            return;
+        }
+        let context = self.build_view_context();
+        self.pacemaker.end_view(&context, !self.inline_work.list_debtors().is_empty());
+        self.count_event(if timeout_certificate.is_some() {
+            "view_changes"
+        } else {
+            "views_entered_by_certificate"
+        });
+        self.epoch.timeout_certificate = timeout_certificate.cloned();
+        let block_budget = self.view.block_budget.build_successor();
+        // If only a backlog has ended the view, smaller blocks would end the next one too.
+        let had_timely_blocks = !self.pacemaker.has_commit_timer_expired()
+            && self.compute_commit_age_us(context.now_us) < context.base_timeout_us;
+        self.reset_view();
+        self.view.follows_timely_view = !self.pacemaker.follows_failed_view();
+        if self.view.follows_timely_view || had_timely_blocks {
+            self.view.block_budget = block_budget;
+        }
+        self.epoch.tally.prune_below(self.compute_tally_floor());
+        self.epoch.timeouts.prune_below(self.view.number);
+        self.start_view();
+    }
+
+    pub(crate) fn start_first_view(&mut self) {
+        self.pacemaker.start_epoch();
+        self.start_view();
+    }
+
+    fn start_view(&mut self) {
+        tracing::debug!(epoch = self.epoch.membership.get_epoch(), view = self.view.number, leader = %self.view.leader, "entered a view");
+        self.release_leader_throttle();
+        self.pacemaker.start_view(&self.build_view_context());
+        self.enter_data_path_view();
+        (self.due.deferred_retry, self.due.view_review, self.due.prepare_votes) = (true, true, true);
+    }
+}
