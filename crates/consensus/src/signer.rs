@@ -194,6 +194,11 @@ impl Signer {
         self.signed.prepared.as_ref()
     }
 
+    /// Returns the height of this node's last commit vote in the current view, or 0.
+    pub fn get_commit_height(&self) -> u64 {
+        self.signed.commit_height
+    }
+
     pub fn get_fence(&self) -> Fence {
         self.fence
     }

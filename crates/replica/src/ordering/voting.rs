@@ -78,6 +78,7 @@ impl<S: Store> Replica<S> {
             match self.epoch.signer.sign_commit(&certificate) {
                 Ok(signed) => {
                     self.latency.record_event(key, BlockEvent::Synced, self.now.monotonic_us);
+                    self.due.view_review |= self.pacemaker.has_delayed_timeout();
                     self.send_vote(key, signed)?
                 }
                 Err(SignerRefusal::NotDurable) => {
@@ -122,8 +123,12 @@ impl<S: Store> Replica<S> {
             let debtors = debtors.filter(|debtors| !debtors.is_empty() && payload.read_markers.is_empty());
             let spacing_us = self.compute_spacing_us();
             // Between sites a packet costs more than a short wait for the next prepare vote.
-            let is_vote_near =
-                self.peers.is_wide_area() && self.choose_block_interval_us() <= MAX_COMMIT_VOTE_WAIT_US;
+            // None is to be expected at the end of a view or an epoch.
+            let is_vote_near = !self.config.settings.prompt_commit
+                && self.peers.is_wide_area()
+                && self.choose_block_interval_us() <= MAX_COMMIT_VOTE_WAIT_US
+                && !self.pacemaker.has_delayed_timeout()
+                && !self.epoch.signer.get_prepared().is_some_and(|last| last.get_ledger().is_closing());
             let awaited_spacing_us = if is_vote_near { spacing_us } else { 0 };
             for bank in &voters {
                 let is_awaited = debtors.as_ref().is_none_or(|debtors| debtors.contains(bank));

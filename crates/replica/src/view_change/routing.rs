@@ -6,11 +6,12 @@ use meridel_types::{BankId, Rank, TimeoutCertificate, Verified};
 use super::{
     context::{Leaders, ViewContext},
     handover::Grant,
-    pacemaker::ViewAction,
+    pacemaker::{PendingVote, ViewAction},
 };
 use crate::{
     Fallible, Message, Replica, Store,
     data_path::inline_work::InlineWork,
+    ordering::chain::get_block_key,
     peers::Peers,
     persistence::log::Record,
     state::{EpochState, ViewState},
@@ -180,6 +181,7 @@ impl<S: Store> Replica<S> {
             && !signer.has_lost_data()
             && !self.is_recovering()
             && self.is_view_abandoned()
+            && !self.delay_timeout()
         {
             self.epoch.signer.begin_timeout(self.view.number);
             self.append_record(&Record::Timeout { view: self.view.number })?;
@@ -190,6 +192,17 @@ impl<S: Store> Replica<S> {
         }
         self.send_timeout();
         Ok(())
+    }
+
+    fn delay_timeout(&mut self) -> bool {
+        let (context, signer) = (self.build_view_context(), &self.epoch.signer);
+        let vote_us = self.peers.quorum_distance_us + self.log.estimate_sync_time_us(context.now_us);
+        let block = signer.get_prepared().and_then(|prepared| self.chain.find_block(get_block_key(prepared)));
+        let vote = block.map(|block| PendingVote {
+            height: block.proposal.header.height,
+            expected_us: block.received_us + vote_us,
+        });
+        self.pacemaker.delay_timeout(&context, vote.unwrap_or_default(), signer.get_commit_height())
     }
 
     pub(super) fn is_view_abandoned(&self) -> bool {

@@ -3,6 +3,9 @@
 //! A voter first complains, which binds nobody and expires. It signs a timeout, and so stops voting
 //! in the view, only when f + 1 voters or the leader itself want to leave.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridel_types::BankId;
@@ -27,6 +30,8 @@ const MAX_EXTENDED_TERM_US: u64 = 2_000_000;
 const MIN_TERM_ROUND_TRIPS: u64 = 16;
 /// A complaint expires after this many resend intervals.
 const COMPLAINT_INTERVAL_COUNT: u64 = 3;
+/// A timeout waits for a commit vote this long beyond the time that the vote should take.
+const COMMIT_VOTE_MARGIN_US: u64 = 10_000;
 const MAX_PINGED_SUCCESSOR_COUNT: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +80,14 @@ pub(super) enum ViewAction {
     RestartInlineTimers,
 }
 
+/// The commit vote that this node can still cast on a block that it has prepared.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct PendingVote {
+    pub height: u64,
+    /// The block's arrival, plus a round trip for its prepare votes, plus a sync.
+    pub expected_us: u64,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Complaint {
     through_view: u64,
@@ -91,6 +104,8 @@ struct ViewRecord {
     /// When to repeat this node's handover request, once it has been sent.
     next_handover_request_us: Option<u64>,
     sent_grant: Option<(Grant, u64)>,
+    /// The vote that the timeout waits for. It is chosen once, so that a leader cannot extend the wait with new blocks.
+    awaited_vote: Option<PendingVote>,
 }
 
 /// The caller passes on only the messages of the current epoch's voters.
@@ -131,6 +146,11 @@ impl Pacemaker {
         self.view.first_entry_us.get_or_insert(now_us);
         let limit_us = now_us + 2 * BUSY_BLOCK_COUNT * BUSY_INTERVAL_US;
         self.busy_until_us = limit_us.min(self.busy_until_us.max(now_us) + BUSY_INTERVAL_US);
+    }
+
+    /// Returns true if a commit vote may let this node sign its timeout.
+    pub fn has_delayed_timeout(&self) -> bool {
+        self.view.awaited_vote.is_some()
     }
 
     pub fn is_awaiting_commit(&self) -> bool {
@@ -248,6 +268,21 @@ impl Pacemaker {
         });
         let voters = BTreeSet::from_iter(complaints.map(|(voter, _)| *voter).chain(timed_out_voters));
         voters.len() > context.fault_bound.into() || voters.contains(&context.leader)
+    }
+
+    /// Runs while the view is abandoned. Returns true if the timeout first waits for the commit vote on the block
+    /// that this node had prepared last, which would otherwise be proposed again in the next view.
+    pub(super) fn delay_timeout(
+        &mut self,
+        context: &ViewContext,
+        last_prepared: PendingVote,
+        commit_height: u64,
+    ) -> bool {
+        if !context.has_lanes || self.timers.has_expired() {
+            return false;
+        }
+        let vote = *self.view.awaited_vote.get_or_insert(last_prepared);
+        commit_height < vote.height && context.now_us < vote.expected_us + COMMIT_VOTE_MARGIN_US
     }
 
     /// Asks to move past `restart_fence`, or past a leader that delays only this node's work.

@@ -1,6 +1,9 @@
 //! The two timers that reveal a slow or censoring leader, and their backoffs: one for a proposed block to
 //! commit, and one for waiting work to be proposed.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use meridel_types::BankId;
