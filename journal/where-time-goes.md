@@ -48,3 +48,7 @@ The samples of the slowest 1% lack the batches of a node that had fallen behind.
 ### What follows
 
 Machines mostly wait. At 40,000 a block still commits 71 ms after its proposal, but a batch needs 119 ms to reach one, where 30 would do. So in order: the windows and handoffs before the block; the largest bank's ordering thread; catch-up; and routes around slow machines. At 2,000, the 20 ms above the limit are 8 ms of waiting for a block and 8 ms in which commit votes wait for a packet.
+
+## Question 2
+
+Streams, sockets and execution now have threads of their own, windows follow the rate, and a replay rejoins the lanes. Four voters on 20 shared cores carry 95,000 batches/s with 2.2 cores each, so 31 would need about 70 cores. What limits 31 machines now, at 40,000 to 150,000 batches/s, and have the threads cost anything at 2,000?
