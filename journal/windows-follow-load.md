@@ -27,3 +27,4 @@ The last row's second half mattered most. Every lane is full in its first round 
 | A ramp for a window that is half used | Paced bytes meet no queue at any rate below the link's. A chain on 10 Mbit/s had 2,154 skipped batches, above its test's limit. The window must have been full. |
 | Four times the allowance, twice the handoff limit, and a larger first grant | 1,900 refused instead of 2,268: they were not the limit |
 | An optimistic range of 100 ms of the mean lane, on 1 Gbit/s | 624 pulls in 3 s, and the leader sent 127 Mbit/s of answers. 50 ms had half the pulls and the same latency. |
+| The old limit of 256 KiB for the parked successors in a cut | A ramped chain parks more than that behind one lost link. The rest was placed again in one lane: 1,501 ms against 624 unchained. The limit is now 1 MiB. |

@@ -13,7 +13,7 @@ use crate::{
         admission::Admission,
         carrier::Carrier,
         inline_work::InlineWork,
-        lanes::{Cutter, Lanes, Quorums},
+        lanes::{Continuity, Cutter, Lanes, Quorums},
         outbox::Outbox,
         pacing::Pacing,
         packets::Packets,
@@ -70,6 +70,7 @@ pub struct Replica<S> {
     pub(crate) outbox: Outbox,
     pub(crate) carrier: Carrier,
     pub(crate) lanes: Lanes,
+    pub(crate) continuity: Continuity,
     pub(crate) cutter: Cutter,
     pub(crate) pulls: Pulls,
     pub(crate) staging: Staging,
@@ -118,6 +119,7 @@ impl<S: Store> Replica<S> {
             view: ViewState::new(&epoch, now.monotonic_us),
             outbox: Outbox::new(config.bank),
             carrier: Carrier::default(),
+            continuity: Continuity::default(),
             cutter: Cutter::new(&lanes),
             lanes,
             pulls: Pulls::new(quorums),
@@ -275,7 +277,9 @@ impl<S: Store> Replica<S> {
         }
         // A consensus message counts only in the epoch that it names.
         match message.get_epoch().map(|epoch| epoch.cmp(&self.epoch.membership.get_epoch())) {
-            Some(std::cmp::Ordering::Less) => return Ok(Disposition::Done),
+            Some(std::cmp::Ordering::Less) if !self.is_for_continued_lanes(message) => {
+                return Ok(Disposition::Done);
+            }
             Some(std::cmp::Ordering::Greater) => return Ok(Disposition::Deferred),
             _ => {}
         }

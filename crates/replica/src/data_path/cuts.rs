@@ -27,6 +27,8 @@ use crate::{
 const BLOCKS_PER_FEEDER: u64 = 1024;
 /// A member without a vote gets no block beyond this many above the commit that it has last reported.
 const FEED_WINDOW: u64 = 32;
+/// A voter that has just been excluded may last have reported its epoch several boundaries ago.
+const MAX_FEED_EPOCH_COUNT: u64 = 8;
 
 impl<S: Store> Replica<S> {
     pub(crate) fn handle_cut(&mut self, sender: BankId, cut: &Arc<Cut>) -> Fallible<Disposition> {
@@ -186,6 +188,10 @@ impl<S: Store> Replica<S> {
         } else {
             self.lanes.record_ordered(block.get_held_ranges())
         }
+        let ledger = self.chain.find_state(key).map(|(_, ledger)| ledger).filter(|_| self.lanes.is_active());
+        if let Some((next, _)) = ledger.and_then(|ledger| ledger.open_next_epoch()) {
+            self.record_closing_block(&next);
+        }
     }
 
     /// Runs after a commit. A leader could otherwise stop the timers of any work with a block that never commits.
@@ -259,7 +265,7 @@ impl<S: Store> Replica<S> {
                     } else {
                         0
                     };
-                    header.epoch <= peer.progress.epoch.saturating_add(1)
+                    header.epoch <= peer.progress.epoch.saturating_add(MAX_FEED_EPOCH_COUNT)
                         && header.height <= committed_height.saturating_add(FEED_WINDOW)
                 })
         };

@@ -102,6 +102,10 @@ impl HandoffWindow {
         self.byte_count
     }
 
+    pub fn raise_to(&mut self, byte_count: u64) {
+        self.byte_count = self.byte_count.max(byte_count.min(MAX_WINDOW_BYTES));
+    }
+
     /// `open_bytes` include the `batch_bytes` that have committed after `latency_us`. All batches of a window are
     /// late together, so it shrinks only to `proven_bytes`, which would commit in time at this origin's recent rate.
     pub fn record_commit(

@@ -24,11 +24,13 @@ pub(crate) mod window;
 
 use std::sync::Arc;
 
+use meridel_consensus::LeaderSchedule;
+use meridel_ledger::Ledger;
 use meridel_types::{BankId, Hash, SignedBatch};
 
 use crate::{
-    Acknowledgments, Channel, LaneData, LaneId, LaneStatus, Message, Output, Replica, SizeClass, Status,
-    Store,
+    Acknowledgments, Channel, LaneData, LaneId, LaneRange, LaneStatus, Message, Output, Replica, SizeClass,
+    Status, Store,
     data_path::{
         carrier::{Carrier, SenderRole},
         lanes::{Cutter, Lanes, Quorums, VerificationResult},
@@ -73,23 +75,54 @@ impl<S: Store> Replica<S> {
         self.epoch.membership.find_index(bank).map(usize::from)
     }
 
-    /// Lanes belong to one epoch, so each origin places its batches again.
+    /// Runs at a start, in each new epoch, and when the data path changes. Origins place again what restarted lanes lose.
     pub(crate) fn restart_data_path(&mut self) {
         let (quorums, has_lanes) = (Quorums::from(&*self.epoch.membership), self.has_lanes());
-        let own_index = self.find_voter(self.config.bank).filter(|_| has_lanes);
-        let seed = Hash::digest_parts(&[&self.generate_nonce().0]);
-        self.lanes = Lanes::new(self.epoch.membership.get_epoch(), quorums, own_index, seed);
-        (self.cutter, self.pulls, self.carrier) =
-            (Cutter::new(&self.lanes), Pulls::new(quorums), Carrier::default());
+        let (epoch, own_bank) = (self.epoch.membership.get_epoch(), self.config.bank);
+        let own_index = self.find_voter(own_bank).filter(|_| has_lanes);
+        let voter_map = self.continuity.enter_epoch(epoch, has_lanes && self.pacing.has_lanes());
+        if let Some((voter_map, own_index)) =
+            voter_map.as_ref().zip(own_index).filter(|_| self.lanes.is_active())
+        {
+            self.lanes.enter_next_epoch(quorums, own_index, voter_map);
+            self.cutter.enter_next_epoch(quorums, voter_map);
+            // The replies show at once which voters have restarted their lanes.
+            self.has_taken_lane_data = false;
+            self.count_event("continued_lanes");
+        } else {
+            let seed = Hash::digest_parts(&[&self.generate_nonce().0]);
+            self.lanes = Lanes::new(epoch, quorums, own_index, seed);
+            (self.cutter, self.carrier) = (Cutter::new(&self.lanes), Carrier::default());
+        }
+        self.pulls = Pulls::new(quorums);
         self.pacing.enter_epoch(quorums, has_lanes);
         self.inline_work.set_voter_count(quorums.voter_count);
         self.inline_work.set_lanes(has_lanes);
-        self.packets.set_voters(&self.epoch.other_voters, self.config.bank);
-        self.packets.drop_handoffs();
-        self.packets.expedite_packets();
-        self.outbox.repeat_placements(|_| true, self.now.monotonic_us);
         self.carrier.set_voter_count(quorums.voter_count);
         self.outbox.enter_epoch(self.lanes.is_active(), quorums.fault_bound);
+        let is_lost = |carrier| voter_map.is_none() || self.epoch.membership.find_index(carrier).is_none();
+        self.packets.set_voters(&self.epoch.other_voters, own_bank);
+        self.packets.drop_handoffs(is_lost);
+        self.packets.expedite_packets();
+        self.outbox.repeat_placements(is_lost, self.now.monotonic_us);
+    }
+
+    /// Returns true for a message of an earlier epoch that concerns lanes which have continued.
+    pub(crate) fn is_for_continued_lanes(&self, message: &Message) -> bool {
+        matches!(message, Message::LaneData(_) | Message::Handoff { .. } | Message::Acknowledgments(_))
+            && message.get_epoch().is_some_and(|epoch| self.continuity.includes_epoch(epoch))
+    }
+
+    /// Runs when a closing block of the current view has been stored.
+    pub(crate) fn record_closing_block(&mut self, next: &Ledger) {
+        let membership = next.get_membership();
+        let schedule = LeaderSchedule::from_membership(membership, next.get_epoch_rule_set());
+        let mut leaders = (0..=membership.get_fault_bound().into())
+            .filter_map(|view| Some(membership.get_voter(schedule.find_leader(view))?.bank));
+        if let Some(leader) = leaders.find(|bank| !self.inline_work.has_proof(*bank)) {
+            self.continuity.record_closing_block(self.view.number, leader);
+            self.schedule_acknowledgments();
+        }
     }
 
     /// With lanes, a view change resends nothing: the new leader only needs the acknowledgments.
@@ -106,7 +139,7 @@ impl<S: Store> Replica<S> {
             self.packets.schedule_packet(self.view.leader, now_us);
         } else if !self.has_lanes() {
             self.carrier = Carrier::default();
-            self.packets.drop_handoffs();
+            self.packets.drop_handoffs(|_| true);
             if self.view.follows_timely_view {
                 self.outbox.repeat_placements(|_| true, now_us);
             } else {
@@ -189,7 +222,14 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn handle_acknowledgments(&mut self, sender: BankId, acknowledgments: &Acknowledgments) {
         if let Some(voter) = self.find_voter(sender) {
-            self.cutter.record_acknowledgments(voter, acknowledgments, self.now.monotonic_us);
+            let ranges = acknowledgments.ranges.iter().filter_map(|range| {
+                Some(LaneRange {
+                    lane: self.continuity.translate_lane(range.lane, acknowledgments.epoch)?,
+                    ..*range
+                })
+            });
+            let translated = Acknowledgments { ranges: ranges.collect(), ..*acknowledgments };
+            self.cutter.record_acknowledgments(voter, &translated, self.now.monotonic_us);
         }
     }
 
@@ -223,7 +263,11 @@ impl<S: Store> Replica<S> {
 
     /// A voter that has timed out reports to the next leader, which can then fill its first block.
     fn get_acknowledged_leader(&self) -> BankId {
-        self.epoch.find_leader(self.view.number + u64::from(self.epoch.signer.has_timed_out()))
+        let signer = &self.epoch.signer;
+        let view = self.view.number + u64::from(signer.has_timed_out());
+        let next_leader =
+            self.continuity.find_next_leader(view, signer.get_highest().get_ledger().is_closing());
+        next_leader.unwrap_or_else(|| self.epoch.find_leader(view))
     }
 
     pub(crate) fn schedule_acknowledgments(&mut self) {
@@ -279,7 +323,8 @@ impl<S: Store> Replica<S> {
         let first_index = self.find_voter(own_bank).filter(|_| class == SizeClass::Small).unwrap_or(0);
         for voter in (first_index..self.epoch.membership.get_voter_count()).chain(0..first_index) {
             let bank = self.epoch.get_bank(voter as _);
-            if self.peers.is_connected(bank) {
+            // The lane of a proven liar ends with the epoch.
+            if self.peers.is_connected(bank) && !self.inline_work.has_proof(bank) {
                 let lane_bytes = self.lanes.count_unresolved_bytes(LaneId::new(voter, class)) + penalty_bytes;
                 routes.push(self.outbox.build_route(
                     bank,
@@ -329,7 +374,9 @@ impl<S: Store> Replica<S> {
         self.pacing.set_congested(self.outbox.is_congested(now_us));
         self.outbox.set_conditions(self.has_lanes(), timing.timeout_us);
         self.carrier.drop_expired_records(now_us);
-        if self.chain.ledger.is_halted() || self.chain.is_detached() {
+        if self.chain.ledger.is_halted() {
+            return self.continuity.record_halt();
+        } else if self.chain.is_detached() {
             return;
         }
         for class in SizeClass::ALL {
@@ -351,7 +398,7 @@ impl<S: Store> Replica<S> {
     }
 
     fn schedule_lane_packets(&mut self) {
-        let (spacing_us, leader) = (self.compute_spacing_us(), self.view.leader);
+        let (spacing_us, leader) = (self.compute_spacing_us(), self.get_acknowledged_leader());
         let is_local = !self.peers.is_wide_area();
         let local_spacing_us = self.choose_block_interval_us() / LOCAL_LEADER_PACKETS_PER_BLOCK;
         for voter in self.lanes.list_waiting_voters() {

@@ -85,6 +85,10 @@ impl Pacing {
         self.quorums.voter_count as u64
     }
 
+    pub fn has_lanes(&self) -> bool {
+        self.has_lanes
+    }
+
     pub fn get_credit_bytes(&self) -> u64 {
         self.credit.get_size()
     }

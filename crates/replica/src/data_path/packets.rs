@@ -144,8 +144,8 @@ impl Packets {
         self.paths.entry(carrier).or_default().handoffs.push(batch);
     }
 
-    pub fn drop_handoffs(&mut self) {
-        self.paths.values_mut().for_each(|path| path.handoffs.clear());
+    pub fn drop_handoffs(&mut self, is_lost: impl Fn(BankId) -> bool) {
+        self.paths.iter_mut().filter(|(bank, _)| is_lost(**bank)).for_each(|(_, path)| path.handoffs.clear());
     }
 
     pub fn expedite_packets(&mut self) {

@@ -142,6 +142,7 @@ impl<S: Store> Replica<S> {
         self.recovery.closing_member_proof = Some(self.build_member_proof(certificate));
         self.store.append_epoch_link(&EpochLink { certificate: certificate.to_arc(), delta })?;
         self.drop_batches_of_replaced_keys(&ledger);
+        self.continuity.record_boundary(&self.epoch.members, &self.chain.ledger, &ledger);
         self.epoch = EpochState::new(&ledger, signer.ok_or_else(build_error)?, self.config.bank);
         self.chain = Chain::new(ledger, genesis);
         self.latency.forget_blocks();

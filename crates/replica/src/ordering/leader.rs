@@ -165,7 +165,7 @@ impl<S: Store> Replica<S> {
             self.cutter.select_ranges(&self.lanes, unprepared, &parent_key.1, &limits, &timing);
         let keys =
             selection.contents.iter().flat_map(|content| &content.batches).map(|batch| batch.get_id_key());
-        let successors = self.lanes.collect_successors(keys, &parent_key.1, MAX_BLOCK_BYTES / 32);
+        let successors = self.lanes.collect_successors(keys, &parent_key.1, MAX_BLOCK_BYTES / 8);
         selection.contents.extend(successors);
         Ok(selection)
     }

@@ -5,9 +5,9 @@ use std::{cell::Cell, rc::Rc};
 use meridel_replica::Message;
 use meridel_sim::{
     Cluster, ClusterConfig, MILLISECOND_US, MessageGroup, NodeIndex, OperationId, RuleAction, SECOND_US,
-    get_bank,
+    Violation, get_bank, get_secrets,
 };
-use meridel_types::{MotionAction, encode};
+use meridel_types::{ErrorCode, KeyRole, MotionAction, ProvenKey, encode};
 
 use crate::{forgery::*, support::*};
 
@@ -173,5 +173,64 @@ fn batches_in_the_lanes_of_a_closed_epoch_are_placed_again_at_once() -> TestResu
         operations.as_flattened().iter().all(|&operation| cluster.get_receipt(operation).entry.epoch == 1)
     );
     assert_eq!((cluster.get_ledger_size(), cluster.sum_counter("skipped_batches")), (5, 0));
+    Ok(())
+}
+
+/// Returns once every voter holds two batches of `origin` behind the uncommitted closing block of `action`.
+/// The commit votes then leave, and the result counts the bytes of batches that are sent again.
+fn close_epoch_behind_batches(
+    cluster: &mut Cluster,
+    origin: NodeIndex,
+    action: MotionAction,
+) -> Result<([OperationId; 2], Rc<Cell<usize>>), Violation> {
+    let nodes = Vec::from_iter(0..cluster.config.voter_count);
+    let rule = cluster.block_groups(RuleAction::Hold, &[MessageGroup::CommitVote], &nodes);
+    cluster.submit_motion(cluster.get_leader(), action);
+    cluster.run_for(10 * MILLISECOND_US)?;
+    let byte_count = sum_payload_bytes(cluster, nodes.iter().copied().filter(|node| *node != 0).collect());
+    let operations = [10, 100].map(|count| {
+        cluster.submit_once(origin, build_padding_batch(cluster, origin, &format!("b{count}"), count))
+    });
+    cluster.run_for(30 * MILLISECOND_US)?;
+    assert!(byte_count.take() > (nodes.len() - 2) * 18_000 && cluster.get_ledger_size() == 0);
+    cluster.remove_rule(rule);
+    Ok((operations, byte_count))
+}
+
+#[test]
+fn lanes_outlast_an_exclusion_that_shifts_their_indexes() -> TestResult {
+    for (seed, origin) in [(0, 1), (1, 4), (2, 7)] {
+        let mut cluster = Cluster::new(build_config(8, 2), seed);
+        cluster.start_and_settle()?;
+        let (operations, byte_count) =
+            close_epoch_behind_batches(&mut cluster, origin, MotionAction::Exclude { bank: get_bank(0) })?;
+        cluster.wait_for_receipts(&operations, 60 * MILLISECOND_US)?;
+        assert!(operations.iter().all(|&operation| cluster.get_receipt(operation).entry.epoch == 1));
+        assert_eq!((byte_count.get(), cluster.sum_counter("continued_lanes")), (0, 7), "origin {origin}");
+    }
+    Ok(())
+}
+
+#[test]
+fn no_lane_outlasts_a_replaced_payment_key() -> TestResult {
+    const DEBTOR: NodeIndex = 1;
+    // The replaced key is that of the held batches, or another bank's.
+    for (seed, replaced) in [(0, DEBTOR), (1, DEBTOR), (2, 3)] {
+        let mut cluster = Cluster::new(build_config(4, 1), seed);
+        cluster.start_and_settle()?;
+        let (bank, role) = (get_bank(replaced), KeyRole::Payment);
+        let key = ProvenKey::new(
+            bank,
+            role,
+            &get_secrets(replaced, 1, cluster.config.signature_scheme).payment_key,
+        );
+        let (operations, _) =
+            close_epoch_behind_batches(&mut cluster, DEBTOR, MotionAction::ReplaceKey { bank, role, key })?;
+        cluster.run_for(SECOND_US)?;
+        let expected = (replaced == DEBTOR).then_some(ErrorCode::Unavailable);
+        assert_eq!(operations.map(|operation| cluster.find_error_code(operation)), [expected; 2]);
+        assert_eq!(cluster.list_batch_ids().len(), if replaced == DEBTOR { 0 } else { 2 });
+        assert_eq!((cluster.get_status(0).epoch, cluster.sum_counter("continued_lanes")), (1, 0));
+    }
     Ok(())
 }

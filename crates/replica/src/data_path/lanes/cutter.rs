@@ -3,7 +3,7 @@
 use meridel_types::Hash;
 
 use super::{
-    Lanes, Quorums, RangeContent,
+    Lanes, Quorums, RangeContent, VoterMap,
     lane::{Lane, compute_checksum},
 };
 use crate::{
@@ -95,6 +95,18 @@ impl Cutter {
         let state =
             LaneState { holders: vec![Holder::default(); lanes.quorums.voter_count], ..LaneState::default() };
         Self { quorums: lanes.quorums, states: vec![state; lanes.lanes.len()], first_index: 0 }
+    }
+
+    pub fn enter_next_epoch(&mut self, quorums: Quorums, voter_map: &VoterMap) {
+        let new_state =
+            LaneState { holders: vec![Holder::default(); self.quorums.voter_count], ..LaneState::default() };
+        let mut states =
+            voter_map.translate_values(std::mem::take(&mut self.states), 2, || new_state.clone());
+        for state in &mut states {
+            state.holders =
+                voter_map.translate_values(std::mem::take(&mut state.holders), 1, Holder::default);
+        }
+        *self = Self { quorums, states, first_index: 0 };
     }
 
     pub fn record_acknowledgments(&mut self, voter: usize, acknowledgments: &Acknowledgments, now_us: u64) {

@@ -1,8 +1,9 @@
-//! The lanes of one epoch: those that this node receives, and its own two, which it streams.
+//! The lanes: those that this node receives, and its own two, which it streams.
 //!
 //! No rule here decides who may vote for what. See docs/protocol.md#lanes.
 
 mod assembly;
+mod continuity;
 mod cutter;
 mod lane;
 mod parking;
@@ -14,6 +15,7 @@ mod verification;
 use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use assembly::{Assembly, Skip, assemble_block};
+pub(crate) use continuity::{Continuity, VoterMap};
 pub(crate) use cutter::{CutLimits, Cutter, compute_metering_us};
 use lane::{Lane, Record};
 pub use lane::{compute_checksum, extend_hash};
@@ -102,7 +104,11 @@ pub(crate) struct RangeContent {
 
 #[derive(Debug)]
 pub(crate) struct Lanes {
+    /// What was verified or reported from `first_epoch` to `epoch` is valid for these lanes.
+    first_epoch: u64,
     epoch: u64,
+    /// The last generation given to a lane. No two have the same, so it identifies one whose index has changed.
+    generation: u32,
     quorums: Quorums,
     max_credit_bytes: u64,
     /// Empty if the epoch has no lanes, or this node is no voter in it.
@@ -127,10 +133,12 @@ impl Lanes {
         // A change of the data path replaces the lanes within an epoch, while their verification jobs may still run.
         let generation = u32::from_le_bytes(std::array::from_fn(|index| seed.0[20 + index]));
         let mut lanes = Self {
+            first_epoch: epoch,
             epoch,
+            generation,
             quorums,
             max_credit_bytes: quorums.compute_max_credit_bytes(0),
-            lanes: (0..lane_count).map(|_| Lane::new(0, Hash::ZERO, generation)).collect(),
+            lanes: Vec::new(),
             replaced: BTreeMap::new(),
             own_index: own_index.unwrap_or(0),
             senders: Vec::new(),
@@ -141,13 +149,30 @@ impl Lanes {
             next_reminder_us: 0,
             salt: std::array::from_fn(|index| seed.0[index]),
         };
+        lanes.lanes = (0..lane_count).map(|_| lanes.build_lane(0, Hash::ZERO)).collect();
         // Positions of an earlier start of this node are unlikely to be taken for these.
         let start = 1 + u64::from(u32::from_le_bytes(std::array::from_fn(|index| seed.0[16 + index])));
         for class in SizeClass::ALL.into_iter().filter(|_| own_index.is_some()) {
-            lanes.lanes[LaneId::new(lanes.own_index, class).get_index()] = Lane::new(start, Hash::ZERO, 0);
+            let lane = lanes.build_lane(start, Hash::ZERO);
+            lanes.lanes[LaneId::new(lanes.own_index, class).get_index()] = lane;
             lanes.senders.push(Sender::new(class, start, lanes.own_index, quorums));
         }
         lanes
+    }
+
+    fn build_lane(&mut self, start: u64, start_hash: Hash) -> Lane {
+        self.generation = self.generation.wrapping_add(1);
+        Lane::new(start, start_hash, self.generation)
+    }
+
+    /// Keeps the lanes of the remaining voters, with their running jobs, for the next epoch.
+    pub fn enter_next_epoch(&mut self, quorums: Quorums, own_index: usize, voter_map: &VoterMap) {
+        let lanes = std::mem::take(&mut self.lanes);
+        self.lanes = voter_map.translate_values(lanes, 2, || self.build_lane(0, Hash::ZERO));
+        self.senders.iter_mut().for_each(|sender| sender.translate_voters(own_index, voter_map));
+        (self.replaced, self.parking) = Default::default();
+        self.reported = (None, vec![0; self.lanes.len()]);
+        (self.epoch, self.quorums, self.own_index) = (self.epoch + 1, quorums, own_index);
     }
 
     pub fn is_active(&self) -> bool {
@@ -217,10 +242,8 @@ impl Lanes {
             if abandoned_bytes > 0 && self.replaced.contains_key(&index) {
                 return (0, 0);
             }
-            let previous = std::mem::replace(
-                lane,
-                Lane::new(data.start, prefix_hash, lane.get_generation().wrapping_add(1)),
-            );
+            self.generation = self.generation.wrapping_add(1);
+            let previous = std::mem::replace(lane, Lane::new(data.start, prefix_hash, self.generation));
             self.replaced.extend((abandoned_bytes > 0).then_some((index, (previous, now_us))));
         }
         (lane.receive_data(data, max_bytes), abandoned_bytes)
@@ -265,28 +288,28 @@ impl Lanes {
     /// Returns the owners of invalid batches, each with the bytes that it has wasted.
     pub fn finish_job(&mut self, result: VerificationResult, now_us: u64) -> Vec<(usize, u64)> {
         let mut rejections = Vec::new();
-        for Slice { lane: id, generation, content } in
-            result.slices.into_iter().filter(|_| result.epoch == self.epoch)
+        for Slice { generation, content, .. } in
+            result.slices.into_iter().filter(|_| result.epoch >= self.first_epoch)
         {
-            if let Some(lane) =
-                self.lanes.get_mut(id.get_index()).filter(|lane| lane.get_generation() == generation)
-            {
-                let dropped_bytes = lane.finish_verification(content, now_us);
-                rejections.extend((dropped_bytes > 0).then_some((id.owner.into(), dropped_bytes)));
+            if let Some(index) = self.lanes.iter().position(|lane| lane.get_generation() == generation) {
+                let dropped_bytes = self.lanes[index].finish_verification(content, now_us);
+                rejections.extend((dropped_bytes > 0).then_some((index / 2, dropped_bytes)));
             }
         }
         rejections
     }
 
     pub fn record_status(&mut self, voter: usize, status: &Status, now_us: u64) {
-        if !self.is_active() || status.epoch != self.epoch {
+        if !self.is_active() || !(self.first_epoch..=self.epoch).contains(&status.epoch) {
             return;
         }
+        // A voter in an earlier epoch has deferred the newest data, and has not lost it.
+        let echo_us = if status.epoch == self.epoch { status.echo_us } else { 0 };
         for class in SizeClass::ALL {
             let sender = &mut self.senders[class as usize];
             sender.set_paused(voter, status.lanes.is_none());
             if let Some(lane_status) = status.lanes.map(|lanes| lanes[class as usize]) {
-                sender.record_status(voter, &lane_status, status.echo_us, now_us);
+                sender.record_status(voter, &lane_status, echo_us, now_us);
                 self.lanes[LaneId::new(voter, class).get_index()].raise_resolved_end(lane_status.floor);
             }
         }
@@ -575,10 +598,11 @@ impl Lanes {
 
     /// Drops an own lane's batches, which their origins place again. This ends any disagreement about it.
     pub fn restart_own_lane(&mut self, class: SizeClass) {
-        let (own_index, quorums) = (self.own_index, self.quorums);
+        self.generation = self.generation.wrapping_add(1);
+        let (own_index, quorums, generation) = (self.own_index, self.quorums, self.generation);
         if let Some((sender, lane)) = self.list_own_lanes_mut().nth(class as usize) {
             let start = lane.get_received_end() + 1;
-            *lane = Lane::new(start, Hash::ZERO, lane.get_generation().wrapping_add(1));
+            *lane = Lane::new(start, Hash::ZERO, generation);
             *sender = Sender::new(class, start, own_index, quorums);
         }
     }

@@ -2,7 +2,7 @@
 
 use meridel_types::{Hash, SignedBatch};
 
-use super::{Quorums, lane::Lane};
+use super::{Quorums, VoterMap, lane::Lane};
 use crate::{
     LaneData, LaneStatus, SizeClass,
     data_path::{
@@ -85,6 +85,12 @@ impl Sender {
             named_end: start,
             expectation: None,
         }
+    }
+
+    pub fn translate_voters(&mut self, own_index: usize, voter_map: &VoterMap) {
+        self.cursors = voter_map.translate_values(std::mem::take(&mut self.cursors), 1, Cursor::default);
+        self.cursors.iter_mut().for_each(|cursor| cursor.next_rewind_us = 0);
+        self.own_index = own_index;
     }
 
     fn get_end(&self) -> u64 {

@@ -496,3 +496,24 @@ fn a_lasting_delay_leaves_each_lane_of_four_voters_a_window_of_several_packets()
         assert!(sender.get_window_bytes() >= 7 << 10, "{class:?}: {}", sender.get_window_bytes());
     }
 }
+
+#[test]
+fn a_running_job_follows_its_lane_across_a_boundary_unless_the_lanes_restart() {
+    for (is_continued, expected) in [(true, "ab"), (false, "")] {
+        let (mut lanes, data) = (build_lanes(LEADER), build_data(&build_batches("ab", 1)));
+        // The owner has index 2 before the boundary, and index 0 after it.
+        lanes.receive_data(2, &data, 0);
+        let jobs = lanes.take_jobs(&build_ledger());
+        if is_continued {
+            let indexes = [2, 1, 0].into_iter().chain(3..QUORUMS.voter_count);
+            lanes.enter_next_epoch(QUORUMS, LEADER, &VoterMap(indexes.map(Some).collect()));
+        } else {
+            // The same seed gives the same generations, so only the epoch tells the jobs apart.
+            lanes = Lanes::new(1, QUORUMS, Some(LEADER), Hash([LEADER as u8 + 1; 32]));
+            receive_data(&mut lanes, &data);
+            assert_eq!(lanes.take_jobs(&build_ledger()).len(), 1);
+        }
+        jobs.into_iter().for_each(|job| assert!(lanes.finish_job(job.run(), 0).is_empty()));
+        assert_eq!(join_held_ids(&lanes), expected);
+    }
+}

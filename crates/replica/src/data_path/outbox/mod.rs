@@ -387,6 +387,17 @@ impl Outbox {
     }
 
     pub fn enter_epoch(&mut self, owns_lane: bool, fault_bound: usize) {
+        // An excluded bank hands off all that its lane has carried, and each batch then takes longer.
+        if self.owns_lane && !owns_lane && self.has_lanes {
+            self.handoff_window.raise_to(
+                2 * self
+                    .entries
+                    .get_debtors()
+                    .values()
+                    .map(|debtor| debtor.byte_counts[0] as u64)
+                    .sum::<u64>(),
+            );
+        }
         (self.owns_lane, self.fault_bound) = (owns_lane, fault_bound);
     }
 
