@@ -172,3 +172,14 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "The gateway's certificate expires within 14 days."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_gateway_unreadable_messages_total', values: 0x9 1x9 }
+    alert_rule_test:
+      - { alertname: MeridelGatewayUnreadableMessage, eval_time: 9m }
+      - alertname: MeridelGatewayUnreadableMessage
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "A delivered message cannot be opened. The log names its position. If the access key was replaced, list the earlier one in old_access_keys."

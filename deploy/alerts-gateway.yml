@@ -57,6 +57,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A batch that the journal lacks has debited the bank. Its log names the position. Check that the payment key has not leaked."
+      - alert: MeridelGatewayUnreadableMessage
+        expr: increase(meridel_gateway_unreadable_messages_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A delivered message cannot be opened. The log names its position. If the access key was replaced, list the earlier one in old_access_keys."
       - alert: MeridelGatewayTokenLimitExceeded
         expr: >-
           meridel_gateway_messages_total{outcome="limit_exceeded"}

@@ -251,6 +251,7 @@ components:
         chain_link: { $ref: "#/components/schemas/ChainLink" }
         cancellation: { $ref: "#/components/schemas/Cancellation" }
         utc_offset_minutes: { type: integer, minimum: -720, maximum: 840 }
+        message: { type: string, pattern: "^([0-9a-f]{2})*$", description: Encrypted for the creditor of the first transfer }
     Cancellation:
       type: object
       additionalProperties: false

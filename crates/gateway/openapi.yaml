@@ -20,6 +20,7 @@ paths:
         - { name: atomic, in: query, description: For a file that does not state it, schema: { type: boolean } }
         - { name: priority, in: query, description: Overrides SttlmPrty, schema: { $ref: "#/components/schemas/Priority" } }
         - { name: allow_similar, in: query, description: Pays a possible_duplicate, schema: { type: boolean } }
+        - { name: deliver, in: query, description: Encrypts the body for its one creditor, schema: { type: boolean } }
         - { name: ignore_columns, in: query, description: "CSV columns, separated by commas", schema: { type: string } }
       requestBody:
         required: true
@@ -96,6 +97,18 @@ paths:
           description: See docs/formats.md
           content:
             application/json: { schema: { type: object, required: [receipt] } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/messages/{position}:
+    get:
+      operationId: getMessage
+      summary: Returns the file that a batch has delivered to this bank. Otherwise the answer is 404, or 422 with unreadable_message.
+      parameters:
+        - { name: position, in: path, required: true, description: The batch_position of a movement, schema: { type: integer, minimum: 0 } }
+      responses:
+        "200":
+          description: The bytes that the debtor has submitted
+          content:
+            application/octet-stream: { schema: { type: string } }
         default: { $ref: "#/components/responses/Error" }
   /v1/held:
     get:
@@ -315,7 +328,14 @@ components:
             type: object
             required: [movements, cursor, has_more]
             properties:
-              movements: { type: array, items: { type: object, required: [position, currency, amount] } }
+              movements:
+                type: array
+                items:
+                  type: object
+                  required: [position, currency, amount]
+                  properties:
+                    batch_position: { type: integer, description: "Of a transfer: the position of its batch" }
+                    has_message: { type: boolean, description: "Of a transfer: whether its batch delivers a file to its creditor" }
               cursor: { type: integer }
               has_more: { type: boolean }
         application/xml: { schema: { type: string, description: camt.054 } }
@@ -370,6 +390,7 @@ components:
         message: { type: string }
         position: { type: [integer, "null"] }
         epoch: { type: [integer, "null"] }
+        has_message: { const: true, description: The ordered copy delivers its file }
         ignored_columns: { type: array, items: { type: string } }
         transfers:
           type: array

@@ -44,6 +44,10 @@ async function testOtherKinds(ui) {
     await ui.lookUpReceipt("1000", "", expectedText);
   }
   await ui.checkLayout("withdrawal");
+  const transfers = [{ creditor: "B002ZZT0", currency: "EUR", amount: 100 }];
+  const delivery = { ...signed.batch, withdrawal: undefined, cancellation: undefined, transfers, message: "00".repeat(1200) };
+  json = { ...receipt, entry: { ...receipt.entry, body: { batch: { batch: { ...signed, batch: delivery }, result: { executed: ["settled"] } } } } };
+  await ui.lookUpReceipt("1000", "", /with an encrypted message of 1,200 bytes for B002ZZT0/);
 }
 
 export async function testCancellations(cluster, ui) {

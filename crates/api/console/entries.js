@@ -141,7 +141,7 @@ export function createEntryList(summaries) {
 }
 
 function describeTransfers(body, pageCount) {
-  const [{ transfers, atomic, date, predecessor, not_before_ms }, outcomes] = [body.batch.batch, listOutcomes(body)];
+  const [{ transfers, atomic, date, predecessor, not_before_ms, message }, outcomes] = [body.batch.batch, listOutcomes(body)];
   // The transfer that failed an atomic batch comes before those that it took along.
   const getRank = (index) => ({ settled: 2, atomic_batch_rejected: 1 })[outcomes[index]] ?? 0;
   const indexes = [...transfers.keys()].sort((left, right) => getRank(left) - getRank(right));
@@ -154,6 +154,7 @@ function describeTransfers(body, pageCount) {
   const conditions = [`Dated ${date}`, atomic ? " · atomic" : ""];
   if (not_before_ms !== undefined) conditions.push(` · not before ${formatTime(not_before_ms)} UTC`);
   if (predecessor !== undefined) conditions.push(" · after batch ", createUserText(predecessor));
+  if (message !== undefined) conditions.push(` · with an encrypted message of ${formatNumber(message.length / 2)} bytes for ${transfers[0].creditor}`);
   const remainingCount = transfers.length - rows.length;
   return [
     createElement("p", "muted", ...conditions),

@@ -169,7 +169,8 @@ pub fn summarize_entry(genesis: &Genesis, position: u64, entry: &Entry) -> Strin
                 BatchResult::Conflict => "conflict, nothing settled".into(),
                 BatchResult::Expired => "expired, nothing settled".into(),
             };
-            format!("batch {:?} of {}, dated {}: {result}", batch.batch_id, batch.debtor, batch.date)
+            let message = batch.message.as_ref().map_or("", |_| ", with a message");
+            format!("batch {:?} of {}, dated {}{message}: {result}", batch.batch_id, batch.debtor, batch.date)
         }
         EntryBody::Proof { proof, decision } => {
             format!("proof against {}: {}", proof.offender, describe_decision(decision))

@@ -1,6 +1,6 @@
 //! Exit codes, and the report of a failure.
 
-use meridel_client::ClientError;
+use meridel_client::{ClientError, MessageError};
 use meridel_iso20022::Rejection;
 use serde_json::{Value, json};
 
@@ -22,6 +22,11 @@ pub enum SubmitFailure {
 
 /// Returns the stable snake_case code of the first cause that has one.
 fn find_error_code(error: &anyhow::Error) -> Value {
+    match error.downcast_ref() {
+        Some(MessageError::NotFound(_)) => return json!("not_found"),
+        Some(MessageError::Unreadable(_)) => return json!("unreadable_message"),
+        _ => {}
+    }
     let client_error = match error.downcast_ref() {
         Some(meridel_index::IndexError::Client(error)) => Some(error),
         _ => error.downcast_ref::<ClientError>(),

@@ -111,9 +111,10 @@ pub async fn show_feed(arguments: FeedArguments, output: &Output) -> Result<()> 
 
 fn describe_movement(genesis: &Genesis, movement: &Movement) -> String {
     let source = match &movement.source {
-        MovementSource::Transfer { debtor, creditor, batch_id, reference, .. } => {
+        MovementSource::Transfer { debtor, creditor, batch_id, reference, has_message, .. } => {
             let reference = reference.as_ref().map_or(String::new(), |text| format!(", reference {text:?}"));
-            format!("from {debtor} to {creditor}, batch {batch_id:?}{reference}")
+            let message = if *has_message { ", with a message" } else { "" };
+            format!("from {debtor} to {creditor}, batch {batch_id:?}{reference}{message}")
         }
         MovementSource::Funding { note, .. } => format!("by motion, note {note:?}"),
     };

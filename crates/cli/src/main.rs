@@ -22,6 +22,7 @@ mod index;
 mod key_history;
 mod key_protection;
 mod keys;
+mod message;
 mod motion;
 mod motion_action;
 mod output;
@@ -87,6 +88,8 @@ enum Command {
     Feed(history::FeedArguments),
     /// Find transfers by UETR, reference or batch id
     Lookup(history::LookupArguments),
+    /// Decrypt the payment file that a batch has delivered to the own bank
+    Message(message::MessageArguments),
     /// Write an account statement as camt.053 or CSV
     Statement(statement::StatementArguments),
     /// Build, follow or check the local index that lookups, feeds and statements use
@@ -188,6 +191,7 @@ async fn run_tool(command: Command, output: &Output) -> Result<()> {
         Command::History(arguments) => history::show_history(arguments, output).await,
         Command::Feed(arguments) => history::show_feed(arguments, output).await,
         Command::Lookup(arguments) => history::find_transfers(arguments, output).await,
+        Command::Message(arguments) => message::write_message(arguments, output).await,
         Command::Statement(arguments) => statement::write_statement(arguments, output).await,
         Command::Index(arguments) => index::update_index(arguments, output).await,
         Command::Audit(arguments) => audit::run_audit(arguments, output).await,

@@ -1,23 +1,23 @@
 //! `meridel submit`.
 
 use std::{
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
+use meridel_client::{Client, ClientConfig, ClientError, check_deliverable, get_unix_ms};
 use meridel_gateway::{
     driver::{Driver, HaltError},
     journal::Journal,
-    message::{FileParser, Message, Payment},
+    message::{Delivery, FileParser, Message, Payment},
     result::{PaymentResult, Refusal},
 };
 use meridel_iso20022::{
-    Directory, MAX_FILE_BYTES, ParseOptions, Reason, Rejection, StatusReport, TextEncoding, format_amount,
-    parse_payment_file,
+    Directory, MAX_FILE_BYTES, OriginalMessage, ParseOptions, Reason, Rejection, StatusReport, TextEncoding,
+    format_amount, parse_payment_file,
 };
 use meridel_types::{BatchResult, Date, EntryBody, ErrorCode, Halt, Outcome, Receipt, SignedBatch};
 use serde_json::json;
@@ -61,6 +61,9 @@ pub struct SubmitArguments {
     /// Pay transfers that only resemble a known one by their transaction id
     #[arg(long)]
     allow_similar: bool,
+    /// Send the file along, encrypted for its one creditor; up to 64 KiB
+    #[arg(long)]
+    deliver: bool,
     /// Write the receipt to this file
     #[arg(long, value_name = "OUT")]
     receipt: Option<PathBuf>,
@@ -101,7 +104,7 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         ..bank_options
     };
     let Some(config) = config.filter(|_| !arguments.dry_run) else {
-        return print_dry_run(&arguments.file, &bytes, &options, output);
+        return print_dry_run(&arguments, &bytes, &options, output);
     };
     let client = arguments.call.open_client(&config)?;
     ensure!(config.payment_key.is_some(), "payment_key is not configured; nothing was submitted");
@@ -132,19 +135,8 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         Ok(mut message) => {
             warn_about_ignored_columns(&message.ignored_columns);
             message.payment = message.payment.with_similar_allowed(arguments.allow_similar);
-            let original = driver.describe_payment(&message.payment);
-            match driver.scan_and_identify_payment(message).await {
-                Ok((payment, None)) => (
-                    driver.describe_payment(&payment),
-                    submit_payment(&client, &driver, &Arc::new(payment), start, validity_ms, timeout).await,
-                ),
-                Ok((payment, Some(refusal))) => {
-                    let result = PaymentResult::Refused(refusal);
-                    let report = driver.build_report(&payment, &result).await;
-                    (original, report.map(|report| Answer { result, report }).map_err(Into::into))
-                }
-                Err(error) => (original, Err(error)),
-            }
+            message.payment.delivery = arguments.deliver.then(|| Delivery::File(bytes.into()));
+            submit_message(&client, &driver, message, start, validity_ms, timeout).await
         }
         Err(rejection) => {
             let (original, cause) =
@@ -173,6 +165,11 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
             return Err(convert_refusal(&refusal)).with_context(refusal_context);
         }
     };
+    if arguments.deliver && receipt.entry.as_batch().is_some_and(|batch| batch.message.is_none()) {
+        print_note(
+            "warning: the file is not delivered: an earlier copy had no message, or the creditor is no member",
+        );
+    }
     let outcome = report_receipt(&client, &receipt, output);
     write_report(report)
         .and(write_receipt(&client, receipt_file, &receipt, arguments.omit_epoch_links).await)
@@ -194,7 +191,12 @@ fn warn_about_ignored_columns(columns: &[String]) {
     }
 }
 
-fn print_dry_run(path: &Path, bytes: &[u8], options: &ParseOptions, output: &Output) -> Result<()> {
+fn print_dry_run(
+    arguments: &SubmitArguments,
+    bytes: &[u8],
+    options: &ParseOptions,
+    output: &Output,
+) -> Result<()> {
     let directory = Directory::without_ledger();
     // A dry run pays nothing, so it reads a test message too.
     let file = parse_payment_file(
@@ -202,7 +204,12 @@ fn print_dry_run(path: &Path, bytes: &[u8], options: &ParseOptions, output: &Out
         &ParseOptions { accepts_test_messages: true, ..options.clone() },
         &directory,
     )
-    .with_context(|| format!("{} is refused", path.display()))?;
+    .and_then(|file| match arguments.deliver {
+        true => check_deliverable(file.transfers.iter().map(|transfer| &transfer.creditor), bytes.len())
+            .map(|()| file),
+        false => Ok(file),
+    })
+    .with_context(|| format!("{} is refused", arguments.file.display()))?;
     if let Some(marker) = file.test_marker.as_ref().filter(|_| !options.accepts_test_messages) {
         print_note(&format!("warning: {marker}, so a submission needs accept_test_messages = true"));
     }
@@ -267,6 +274,36 @@ struct MissingReceipt {
 
 async fn find_halt(client: &Client) -> Option<Halt> {
     client.get_status().await.ok()?.halt
+}
+
+/// Also returns the description of the payment, for a report without an answer.
+async fn submit_message(
+    client: &Client,
+    driver: &Driver,
+    message: Message,
+    start: Instant,
+    validity_ms: u64,
+    timeout: Duration,
+) -> (OriginalMessage, Result<Answer>) {
+    let original = driver.describe_payment(&message.payment);
+    if let Some(Delivery::File(file)) = &message.payment.delivery
+        && let Err(rejection) = message.payment.check_deliverable(file.len())
+    {
+        let answer = driver.refuse_new_payment(&message, rejection, client).await;
+        return (original, answer.map(|(result, report)| Answer { result, report }));
+    }
+    match driver.scan_and_identify_payment(message).await {
+        Ok((payment, None)) => (
+            driver.describe_payment(&payment),
+            submit_payment(client, driver, &Arc::new(payment), start, validity_ms, timeout).await,
+        ),
+        Ok((payment, Some(refusal))) => {
+            let result = PaymentResult::Refused(refusal);
+            let report = driver.build_report(&payment, &result).await;
+            (original, report.map(|report| Answer { result, report }).map_err(Into::into))
+        }
+        Err(error) => (original, Err(error)),
+    }
 }
 
 async fn submit_payment(

@@ -7,10 +7,10 @@ use std::{
 
 use meridel_iso20022::{BusinessTimeZone, ParseOptions};
 use meridel_keystore::{KeyFile, KeystoreError, StoredKey, read_genesis, read_token};
-use meridel_types::{BankId, KeyRole};
+use meridel_types::{BankId, KeyRole, SecretKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientError, ClientOptions, NodeEndpoint, Verifier};
+use crate::{ClientError, ClientOptions, MessageError, NodeEndpoint, Verifier};
 
 const MISSING_BANK_HINT: &str = "an auditor or supervisor sets `bank` to the member whose node it reads, \
     and `client_token` to a token of that node; see docs/cli.md#auditors-and-supervisors";
@@ -25,6 +25,9 @@ pub struct ClientConfig {
     pub payment_key: Option<PathBuf>,
     /// Not needed for nodes on loopback.
     pub access_key: Option<PathBuf>,
+    /// Replaced access keys, which still open the messages that were delivered to them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub old_access_keys: Vec<PathBuf>,
     /// The operator token or a client token of the node of `bank`. It is sent only to that node.
     #[serde(alias = "client_token")]
     pub operator_token: Option<PathBuf>,
@@ -62,9 +65,11 @@ impl ClientConfig {
             let hint = if error.message() == "missing field `bank`" { MISSING_BANK_HINT } else { "" };
             ClientError::Config(format!("{} is invalid: {error}{hint}", path.display()))
         })?;
-        let Self { genesis, payment_key, access_key, operator_token, state_directory, .. } = &mut config;
+        let Self {
+            genesis, payment_key, access_key, old_access_keys, operator_token, state_directory, ..
+        } = &mut config;
         let optional_paths = [payment_key, access_key, operator_token, state_directory].into_iter().flatten();
-        for relative in optional_paths.chain([genesis]) {
+        for relative in optional_paths.chain(old_access_keys).chain([genesis]) {
             *relative = path.parent().unwrap_or(Path::new("")).join(&*relative);
         }
         Ok(config)
@@ -79,6 +84,15 @@ impl ClientConfig {
             accepts_test_messages: self.accept_test_messages,
             ..ParseOptions::default()
         }
+    }
+
+    /// Reads `access_key` and then `old_access_keys`, for [`crate::Client::read_message`].
+    pub fn read_access_keys(&self) -> Result<Vec<SecretKey>, MessageError> {
+        let read_key = |path: &PathBuf| match KeyFile::read_with_owner(path, self.bank, KeyRole::Access) {
+            Ok(key) => Ok(key.to_secret_key()),
+            Err(error) => Err(MessageError::Unreadable(format!("no message can be opened: {error}"))),
+        };
+        self.access_key.iter().chain(&self.old_access_keys).map(read_key).collect()
     }
 
     /// Reads genesis and the stored epoch links.

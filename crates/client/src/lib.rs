@@ -16,6 +16,7 @@ mod client;
 mod config;
 mod conflict;
 mod connection;
+mod delivery;
 mod epoch_store;
 mod error;
 mod failover;
@@ -36,6 +37,9 @@ mod verifier;
 pub use client::{Client, ClientOptions, DEFAULT_HEDGE_DELAY, DEFAULT_TIMEOUT, get_unix_ms};
 pub use config::ClientConfig;
 pub use connection::PING_REQUEST;
+pub use delivery::{
+    DeliveredMessage, MAX_DELIVERED_FILE_BYTES, MessageError, check_deliverable, seal_message,
+};
 pub use epoch_store::copy_verified_state;
 pub use error::{ClientError, NodeFailure};
 pub use feed::{Feed, FeedPage, list_page_movements};

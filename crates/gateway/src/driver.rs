@@ -11,7 +11,9 @@ use std::{
 use anyhow::{Context, Result, bail};
 use meridel_client::{Client, ClientError, NodeFailure, VerifiedRead};
 use meridel_iso20022::{Directory, OriginalMessage, Reason, Rejection, StatusReport};
-use meridel_types::{Batch, Date, EntryBody, Error, ErrorCode, Halt, LedgerCommitment, Receipt, SignedBatch};
+use meridel_types::{
+    Batch, Date, EntryBody, Error, ErrorCode, Halt, LedgerCommitment, MemberRecord, Receipt, SignedBatch,
+};
 
 use crate::{
     cancellation::RecordSender,
@@ -38,20 +40,24 @@ pub struct HaltError(pub Halt);
 #[error("an earlier copy of this payment is pending; this one is not accepted: {rejection}")]
 pub(crate) struct PendingCopyError {
     pub original: OriginalMessage,
-    rejection: Rejection,
+    pub rejection: Rejection,
 }
+
+/// The members, and the epoch in which they were read.
+type MemberCache = Arc<tokio::sync::Mutex<Option<(u64, Arc<[MemberRecord]>)>>>;
 
 #[derive(Clone)]
 pub struct Driver {
     pub(crate) client: Client,
     pub(crate) genesis_directory: Arc<Directory>,
     pub(crate) journal: Journal,
+    members: MemberCache,
 }
 
 impl Driver {
     pub fn new(client: Client, journal: Journal) -> Self {
         let genesis_directory = Arc::new(Directory::from_genesis(client.get_genesis(), client.get_bank()));
-        Self { client, genesis_directory, journal }
+        Self { client, genesis_directory, journal, members: MemberCache::default() }
     }
 
     pub fn into_journal(self) -> Journal {
@@ -125,8 +131,17 @@ impl Driver {
         self.journal.read_ledger().await.context("cannot check the history for an earlier copy")
     }
 
+    /// Reads the members once in each epoch, since every change of a member starts a new one.
+    pub(crate) async fn fetch_members(&self, epoch: u64) -> Result<Arc<[MemberRecord]>> {
+        let mut cache = self.members.lock().await;
+        match &*cache {
+            Some((cached_epoch, members)) if *cached_epoch >= epoch => Ok(Arc::clone(members)),
+            _ => Ok(Arc::clone(&cache.insert((epoch, self.client.get_members().await?.into())).1)),
+        }
+    }
+
     /// Indexes the bank's entries up to a fresh read. Returns that read, and when it arrived.
-    async fn scan_history(&self) -> Result<(VerifiedRead, Instant)> {
+    pub(crate) async fn scan_history(&self) -> Result<(VerifiedRead, Instant)> {
         let (read, arrival) = (self.read_ledger().await?, Instant::now());
         let view = LedgerView { date: Date::from_unix_ms(read.ledger.time_ms), payment_key: None };
         self.journal.record_view(view).await?;
@@ -153,7 +168,9 @@ impl Driver {
                 .client
                 .find_utc_offset_minutes(ledger.time_ms)
                 .map(|minutes| payment.limit_utc_offset(minutes, ledger.time_ms..=expires_at_ms));
-            let batch = Batch { utc_offset_minutes, ..payment.build_checked_batch(ledger, expires_at_ms) };
+            let message = self.seal_delivery(attempt).await?;
+            let batch =
+                Batch { utc_offset_minutes, message, ..payment.build_checked_batch(ledger, expires_at_ms) };
             signed = Some(sign_batch(batch).await?);
             // The journal records a signature only once there is one, so a failed HSM blocks no withdrawal.
             if !attempt.has_key {
@@ -368,6 +385,34 @@ impl Driver {
         let result = PaymentResult::Refused(refusal.unwrap_or_else(|| Refusal::from_rejection(rejection)));
         let original = payment.map_or(original, |payment| self.describe_payment(&payment));
         let report = result.build_report(original, &[]);
+        Ok((result, report))
+    }
+
+    /// Returns the answer to a valid message that must not become a new payment, for the cause `rejection`.
+    /// A retry gets the answer of its first copy.
+    pub async fn refuse_new_payment(
+        &self,
+        message: &Message,
+        rejection: Rejection,
+        sender: &impl RecordSender,
+    ) -> Result<(PaymentResult, StatusReport)> {
+        let ledger = self.scan_history().await?.0.ledger;
+        let time_ms = Some(ledger.time_ms);
+        let payment = Arc::new(self.identify_payment(message, time_ms).await?.0);
+        self.record_refusal(&payment, false, ledger.time_ms, sender).await?;
+        if self.journal.has_open_copy(payment.compute_identity(), time_ms).await? {
+            bail!(PendingCopyError { original: self.describe_payment(&payment), rejection });
+        }
+        let entries = self.journal.search_date_window(&payment, ledger).await?;
+        let result = match self.journal.find_earlier_use(payment.compute_identity(), time_ms, entries).await?
+        {
+            Some(Verdict::Retry { position }) => {
+                PaymentResult::Ordered(self.client.get_committed_receipt(position).await?)
+            }
+            Some(Verdict::Refuse(known)) => PaymentResult::Refused(known.add_cause(&rejection)),
+            _ => PaymentResult::Refused(Refusal::from_rejection(rejection)),
+        };
+        let report = self.build_report(&payment, &result).await?;
         Ok((result, report))
     }
 

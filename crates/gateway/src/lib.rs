@@ -11,6 +11,7 @@ mod classification;
 mod config;
 mod copy_budget;
 mod credentials;
+mod delivery;
 pub mod driver;
 mod history_service;
 mod http;

@@ -5,10 +5,11 @@ mod json_identifiers;
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     ops::RangeInclusive,
+    sync::Arc,
 };
 
 use meridel_api::web::parse_json;
-use meridel_client::Client;
+use meridel_client::{Client, check_deliverable};
 use meridel_iso20022::{
     Directory, OriginalMessage, ParseOptions, PaymentFile, Reason, Rejection, SettlementWindow, decode_text,
     parse_payment_file,
@@ -36,6 +37,15 @@ pub struct Payment {
     pub priority: Priority,
     /// `None` for `meridel submit`, and for a payment that a version before 0.3.0 accepted.
     pub origin: Option<Origin>,
+    pub delivery: Option<Delivery>,
+}
+
+/// The source of the file that a payment delivers to its creditor.
+#[derive(Clone, Debug)]
+pub enum Delivery {
+    File(Arc<[u8]>),
+    /// The body of the payment's request in the journal, so that held payments take no memory for it.
+    StoredRequest,
 }
 
 /// The gateway orders the payments of each priority apart.
@@ -97,6 +107,7 @@ impl Payment {
             similar_policy: SimilarPolicy::Refuse,
             priority: Priority::Normal,
             origin: None,
+            delivery: None,
         }
     }
 
@@ -112,6 +123,10 @@ impl Payment {
             similar_policy: if allows_similar { SimilarPolicy::Allow } else { SimilarPolicy::Refuse },
             ..self
         }
+    }
+
+    pub fn check_deliverable(&self, file_length: usize) -> Result<(), Rejection> {
+        check_deliverable(self.batch.transfers.iter().map(|transfer| transfer.creditor), file_length)
     }
 
     pub(crate) fn compute_content(&self) -> BatchContent {

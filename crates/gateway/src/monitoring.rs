@@ -27,6 +27,7 @@ pub(crate) struct Monitor {
     results: Counters<1>,
     transfers: Counters<1>,
     durations: Histogram,
+    unreadable_messages: Counter,
 }
 
 struct TotalsText(Totals);
@@ -57,6 +58,7 @@ impl Monitor {
             results: Family::default(),
             transfers: Family::default(),
             durations: Histogram::new(exponential_buckets(0.005, 2.0, 16)),
+            unreadable_messages: Counter::default(),
         };
         // `increase` misses the first event of a series that does not exist before it.
         monitor.count_transfers(0, 0);
@@ -70,6 +72,16 @@ impl Monitor {
         registry.register("results", "Final results of accepted payments", self.results.clone());
         registry.register("transfers", "Transfers in those results", self.transfers.clone());
         registry.register("payment_duration_seconds", "From being due to the result", self.durations.clone());
+        registry.register(
+            "unreadable_messages",
+            "Failures to open a delivered message",
+            self.unreadable_messages.clone(),
+        );
+    }
+
+    pub fn record_unreadable_message(&self, position: u64, cause: &str) {
+        self.unreadable_messages.inc();
+        tracing::warn!(position, cause, "cannot open a delivered message");
     }
 
     /// `token` is empty for a request without a valid one.

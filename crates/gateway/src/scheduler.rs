@@ -729,6 +729,7 @@ mod tests {
                 similar_policy: Default::default(),
                 priority,
                 origin: None,
+                delivery: None,
             });
             let pending = PendingPayment {
                 stored: StoredPayment { sequence, payment, result: None },

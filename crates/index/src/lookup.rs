@@ -57,6 +57,8 @@ pub struct TransferMatch {
     #[serde(flatten)]
     pub transfer: Transfer,
     pub outcome: MatchOutcome,
+    /// Whether the batch has a message for the transfer's creditor.
+    pub has_message: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -101,6 +103,7 @@ impl LookupKey {
                 batch_id: batch.batch_id.clone(),
                 transfer_index,
                 transfer: transfer.clone(),
+                has_message: batch.find_message(transfer.creditor).is_some(),
                 outcome: match result {
                     BatchResult::Executed(outcomes) => MatchOutcome::Transfer(*outcomes.get(transfer_index)?),
                     result => MatchOutcome::Batch(result.clone()),

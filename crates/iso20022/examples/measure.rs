@@ -46,6 +46,8 @@ fn write_statement(format: StatementFormat, entry_count: u64) -> io::Result<()> 
             transfer_index: 0,
             reference: Some(format!("INV-{position}")),
             uetr: Some(build_uetr(position)),
+            batch_position: position,
+            has_message: false,
         };
         let time_ms = TEST_TIME_MS + position;
         writer.add_movement(&Movement {

@@ -213,7 +213,15 @@ impl Schema {
         xml.open_element("NtryDtls/TxDtls");
         match &movement.source {
             MovementSource::Transfer {
-                debtor, creditor, batch_id, transfer_index, reference, uetr, ..
+                debtor,
+                creditor,
+                batch_id,
+                transfer_index,
+                reference,
+                uetr,
+                batch_position,
+                has_message,
+                ..
             } => {
                 let has_uetr_element = self.has_2019_elements && uetr.as_ref().is_some_and(is_version_4);
                 xml.open_element("Refs");
@@ -231,6 +239,9 @@ impl Schema {
                     xml.write_text("AddtlTxInf", &format!("UETR {uetr}"));
                 }
                 xml.close_element();
+                if *has_message {
+                    xml.write_text("AddtlNtryInf", &format!("MESSAGE {batch_position}"));
+                }
             }
             MovementSource::Funding { note, .. } => {
                 let party = if movement.amount < 0 { "Cdtr" } else { "Dbtr" };

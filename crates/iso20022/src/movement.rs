@@ -33,6 +33,10 @@ pub enum MovementSource {
         transfer_index: usize,
         reference: Option<String>,
         uetr: Option<Uetr>,
+        /// The position of the batch's entry.
+        batch_position: u64,
+        /// Whether that entry has a message for the creditor.
+        has_message: bool,
     },
     Funding {
         motion: Hash,
@@ -51,8 +55,16 @@ pub fn list_movements(bank: BankId, position: u64, entry: &Entry) -> Vec<Movemen
         source,
     };
     let mut movements = Vec::new();
-    for SettledTransfer { debtor, batch_id, date, utc_offset_minutes, transfer_index, transfer, .. } in
-        entry.list_settled_transfers(position)
+    for SettledTransfer {
+        debtor,
+        batch_id,
+        date,
+        utc_offset_minutes,
+        transfer_index,
+        transfer,
+        batch_position,
+        has_message,
+    } in entry.list_settled_transfers(position)
     {
         let value_date = utc_offset_minutes.map(|minutes| {
             Date::from_unix_ms(entry.time_ms.saturating_add_signed(60_000 * i64::from(minutes)))
@@ -67,6 +79,8 @@ pub fn list_movements(bank: BankId, position: u64, entry: &Entry) -> Vec<Movemen
                     transfer_index,
                     reference: transfer.reference.clone(),
                     uetr: transfer.uetr,
+                    batch_position,
+                    has_message,
                 };
                 movements.push(build(transfer.currency, sign * transfer.amount as i64, value_date, source));
             }

@@ -49,6 +49,8 @@ pub enum Reason {
     PastSettlementDate,
     /// No time satisfies all the dates and times in the file.
     InconsistentTimes,
+    /// The file is too large to be delivered, or has several creditors.
+    Undeliverable,
     /// The message of the rejection states the cause.
     Other,
 }
@@ -79,7 +81,7 @@ impl Reason {
             Self::InconsistentTimes => "DT01",
             Self::FutureSettlementDate => "DT04",
             Self::PastSettlementDate => "DT05",
-            Self::Other => "NARR",
+            Self::Undeliverable | Self::Other => "NARR",
         }
     }
 

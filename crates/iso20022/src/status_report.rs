@@ -190,7 +190,9 @@ fn write_status_details(xml: &mut XmlWriter, status: &PaymentStatus) {
     let (code, detail) = match status {
         PaymentStatus::Pending { detail } if !detail.is_empty() => ("", detail.as_str()),
         // NARR is only valid with a narrative.
-        PaymentStatus::Rejected { reason: Reason::Other, detail } if detail.is_empty() => {
+        PaymentStatus::Rejected { reason: Reason::Other | Reason::Undeliverable, detail }
+            if detail.is_empty() =>
+        {
             (Reason::Other.get_iso_code(), "see the group status")
         }
         PaymentStatus::Rejected { reason, detail } => (reason.get_iso_code(), detail.as_str()),

@@ -264,6 +264,7 @@ fn is_item_supported(rule_set: RuleSet, item: &Item) -> bool {
         Item::Batch(batch) => {
             (rule_set.has_cancellations
                 || (batch.cancellation.is_none() && batch.utc_offset_minutes.is_none()))
+                && (rule_set.has_messages || batch.message.is_none())
                 && (rule_set.has_sender_state
                     || (batch.transaction_ids.is_none()
                         && batch.withdrawal.is_none()

@@ -63,6 +63,7 @@ impl Allowances {
                 byte_count * unsettled_count as u64 / outcomes.len().max(1) as u64
                     + duplicate_count as u64 * DUPLICATE_UETR_BYTES
             }
+            _ if batch.transfers.is_empty() => 0,
             BatchResult::Conflict | BatchResult::Expired => byte_count,
         };
         let usage = self.usages.entry(batch.debtor).or_default();

@@ -42,6 +42,7 @@ impl Reference {
             && batch.validate().is_ok()
             && (rule_set.has_cancellations
                 || (batch.cancellation.is_none() && batch.utc_offset_minutes.is_none()))
+            && (rule_set.has_messages || batch.message.is_none())
             && (rule_set.has_sender_state
                 || (batch.transaction_ids.is_none()
                     && batch.withdrawal.is_none()
@@ -130,6 +131,7 @@ impl Reference {
             findings.events.push(Event::BatchExpired);
             BatchResult::Expired
         } else {
+            findings.record_if(batch.message.is_some(), Event::MessageDelivered);
             for cancelled in batch.cancellation.iter().flat_map(|cancellation| &cancellation.batches) {
                 self.cancelled_batches.entry((batch.debtor, cancelled.key)).or_default().push(*cancelled);
                 findings.events.push(Event::BatchCancelled);

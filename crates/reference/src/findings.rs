@@ -38,6 +38,7 @@ pub enum Event {
     BatchExpired,
     BatchIdReused,
     BatchCancelled,
+    MessageDelivered,
     DuplicateUetr,
     RepeatedUetr,
     UetrReused,

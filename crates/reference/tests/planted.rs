@@ -391,3 +391,26 @@ fn an_unfreeze_names_the_freeze_in_force_and_needs_the_governance_key() {
         assert_eq!(history.append_motion(signed), expected);
     }
 }
+
+#[test]
+fn a_message_needs_version_4_and_has_a_limit() {
+    for (version, length, expected) in [
+        (4, MAX_MESSAGE_BYTES, &[][..]),
+        (4, MAX_MESSAGE_BYTES + 1, &[Rule::Admission]),
+        (3, 0, &[Rule::Admission]),
+    ] {
+        let add_message = |batch: &mut Batch| batch.message = Some(SealedMessage(vec![0; length]));
+        assert_eq!(History::new(version).pay_with(0, &[(1, Settled)], add_message), expected);
+    }
+}
+
+#[test]
+fn an_expired_withdrawal_uses_none_of_the_allowance_for_unsettled_transfers() {
+    let mut history = History::new(4);
+    assert_eq!(history.pass(MotionAction::ChangeAllowance { bank: None, daily_bytes: 6_400 }), []);
+    let withdrawal = Some(Withdrawal { min_ledger_size: 0, message: Vec::new(), delegation: None });
+    let batch = Batch { withdrawal, expires_at_ms: 0, ..history.consortium.build_batch(0, "W/1", &[]) };
+    let batch = batch.sign(&history.consortium.secrets[0].payment_key);
+    assert_eq!(history.append(EntryBody::Batch { batch, result: BatchResult::Expired }), []);
+    assert_eq!(history.pay(Settled), []);
+}

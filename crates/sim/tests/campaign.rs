@@ -24,6 +24,7 @@ fn random_schedules_keep_every_promise() {
         Mark::CancelledCopyRefused,
         Mark::BankUnfrozen,
         Mark::MemberSuspended,
+        Mark::MessageDelivered,
     ] {
         assert!(report.coverage.get_count(mark) > 0, "no schedule reached {mark:?}");
     }

@@ -21,6 +21,8 @@ pub const MAX_BATCH_ID_CHARACTERS: usize = 35;
 pub const MAX_REFERENCE_BYTES: usize = 140;
 /// Holds an index and a UETR for each transfer of the largest batch.
 pub const MAX_WITHDRAWAL_BYTES: usize = 256 << 10;
+/// Holds the largest delivered file, even if it does not compress.
+pub const MAX_MESSAGE_BYTES: usize = 66_000;
 /// Keeps a delegated key from using up the id of a payment.
 pub const WITHDRAWAL_ID_PREFIX: &str = "W/";
 /// The largest amount in minor units: 18 digits, as in ISO 20022.
@@ -104,6 +106,10 @@ define_formats! {
         pub min_previous: Option<u64>,
     }
 
+    /// A file that only its recipient can read. See docs/formats.md#delivered-messages.
+    #[serde(transparent)]
+    pub struct SealedMessage(#[serde(with = "crate::encoding::hex_text")] pub Vec<u8>);
+
     struct BatchWithSignature {
         batch: Batch,
         signature: Signature,
@@ -147,6 +153,9 @@ pub struct Batch {
     /// The offset of the debtor's business time zone, from which both banks derive the value date. It affects no outcome.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub utc_offset_minutes: Option<i16>,
+    /// For the creditor of the first transfer. It affects no outcome.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub message: Option<SealedMessage>,
 }
 
 /// Defines the encoding of the conditions from the list of the optional ones, which is in the order of
@@ -185,7 +194,8 @@ define_conditions!(
     withdrawal,
     chain_link,
     cancellation,
-    utc_offset_minutes
+    utc_offset_minutes,
+    message
 );
 
 impl BorshSerialize for Batch {
@@ -236,6 +246,7 @@ impl Batch {
             chain_link: None,
             cancellation: None,
             utc_offset_minutes: None,
+            message: None,
         }
     }
 
@@ -269,6 +280,11 @@ impl Batch {
             self.utc_offset_minutes.is_none_or(|minutes| UTC_OFFSET_RANGE_MINUTES.contains(&minutes)),
             Malformed,
             "utc_offset_minutes must be in {UTC_OFFSET_RANGE_MINUTES:?}"
+        );
+        ensure!(
+            self.message.as_ref().is_none_or(|message| message.0.len() <= MAX_MESSAGE_BYTES),
+            Malformed,
+            "message has at most {MAX_MESSAGE_BYTES} bytes"
         );
         if let Some(Withdrawal { message, delegation, .. }) = &self.withdrawal {
             ensure!(
@@ -317,6 +333,11 @@ impl Batch {
             "transaction_ids has {digest_count} digests, expected one for each of the {transfer_count} transfers"
         );
         Ok(())
+    }
+
+    /// Returns the batch's message if `bank` is its recipient.
+    pub fn find_message(&self, bank: BankId) -> Option<&SealedMessage> {
+        self.message.as_ref().filter(|_| self.transfers.first().is_some_and(|first| first.creditor == bank))
     }
 
     /// Returns the ledger times at which the batch can be ordered.

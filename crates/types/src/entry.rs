@@ -114,6 +114,8 @@ pub struct SettledTransfer<'a> {
     pub date: Date,
     pub utc_offset_minutes: Option<i16>,
     pub batch_position: u64,
+    /// Whether the batch has a message for this transfer's creditor.
+    pub has_message: bool,
     pub transfer_index: usize,
     pub transfer: &'a Transfer,
 }
@@ -135,6 +137,7 @@ impl Entry {
                     date: batch.date,
                     utc_offset_minutes: batch.utc_offset_minutes,
                     batch_position: position,
+                    has_message: batch.find_message(transfer.creditor).is_some(),
                     transfer_index,
                     transfer,
                 },

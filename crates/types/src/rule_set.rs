@@ -35,6 +35,8 @@ pub struct RuleSet {
     pub has_cancellations: bool,
     /// The motions `freeze`, `unfreeze`, `suspend` and `reinstate`.
     pub has_controls: bool,
+    /// The condition `message`.
+    pub has_messages: bool,
 }
 
 impl RuleSet {
@@ -56,6 +58,7 @@ impl RuleSet {
             hashes_members_as_trees: version >= 4,
             has_cancellations: version >= 4,
             has_controls: version >= 4,
+            has_messages: version >= 4,
         }
     }
 }

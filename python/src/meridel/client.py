@@ -19,6 +19,7 @@ from urllib.parse import urlencode
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .codec import encode, format_json, report_malformed
+from .delivery import open_message, seal_message
 from .derived_copy import compute_window_ms, is_copy_with_derived_uetrs, search_derived_copy
 from .errors import (
     BatchCancelledError,
@@ -182,6 +183,7 @@ class Client:
         *,
         payment_key: PaymentKey | None = None,
         access_key: Ed25519PrivateKey | None = None,
+        old_access_keys: Sequence[Ed25519PrivateKey] = (),
         nodes: Sequence[Node] | None = None,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         protect_loopback: bool = False,
@@ -201,6 +203,8 @@ class Client:
         register_fork_reset(self)
         self._load_access_key(access_key)
         self._access_key_path: Path | None = None
+        self._old_access_keys = tuple(old_access_keys)
+        self._config_path: Path | None = None
         chain_id = self.epoch_chain.get_newest().chain_id
         self._member_file = None if state_directory is None else MemberFile(Path(state_directory), chain_id)
         # `nodes` follows the members only while it is this object, and not one of the caller.
@@ -254,7 +258,7 @@ class Client:
             state_directory=state_directory,
             business_time_zone=time_zone,
         )
-        client._access_key_path = access_key_path
+        client._access_key_path, client._config_path = access_key_path, Path(path).absolute()
         return client
 
     def _load_access_key(self, key: Ed25519PrivateKey | None) -> None:
@@ -380,11 +384,13 @@ class Client:
         expires_at_ms: int | None = None,
         predecessor: str | None = None,
         not_before_ms: int | None = None,
+        deliver: bytes | None = None,
     ) -> SignedBatch:
         """A retry must repeat every argument up to `atomic`. The default expiry is in an hour.
 
         The ledger orders the batch only after this bank's batch with the id `predecessor`, and only from
-        the ledger time `not_before_ms` on.
+        the ledger time `not_before_ms` on. `deliver` is a file of up to 64 KiB that only the batch's one
+        creditor can read. Only with it does this call ask the nodes, for that bank's current access key.
         """
         if self._payment_key is None:
             raise InvalidDataError("invalid_key", "the client has no payment_key")
@@ -402,6 +408,8 @@ class Client:
             due_time = datetime.datetime.fromtimestamp(due_seconds, self.business_time_zone)
             offset = due_time.utcoffset() or datetime.timedelta()
             batch = replace(batch, utc_offset_minutes=offset // datetime.timedelta(minutes=1))
+        if deliver is not None:
+            batch = replace(batch, message=seal_message(batch, deliver, self.get_members()))
         return sign_batch(batch, self._payment_key)
 
     def submit_batch(self, signed: SignedBatch) -> BatchReceipt:
@@ -499,6 +507,38 @@ class Client:
                 return self._request_receipt(session, position)
 
         return self._call_nodes(fetch_from_node)
+
+    def read_message(self, position: int) -> bytes:
+        """Returns the file that the batch at `position` delivers to this bank. No voter has checked it.
+
+        It raises InvalidDataError with the code `not_found` or `unreadable_message`.
+        """
+        try:
+            receipt = self.get_receipt(position)
+        except NoAnswerError as error:
+            if error.code != "not_found":
+                raise
+            # A node's refusal proves nothing.
+            size = self.get_status().ledger_size
+            require(
+                position < size, "not_found", f"position is {position}, and the ledger has {size} entries"
+            )
+            receipt = self.get_committed_receipt(position)
+        body = receipt.entry.body
+        if isinstance(body, BatchEntry) and (message := body.batch.batch.find_message(self.bank)) is not None:
+            return open_message(body.batch.batch, message, self._list_access_keys())
+        raise InvalidDataError("not_found", f"position {position} has no message for {self.bank}")
+
+    def _list_access_keys(self) -> Iterator[Ed25519PrivateKey]:
+        """Reads the files again, so that a rotation needs no new client."""
+        self._reload_access_key()
+        yield from filter(None, (self._access_key, *self._old_access_keys))
+        if self._config_path:
+            with self._config_path.open("rb") as file, report_malformed(str(self._config_path)):
+                paths = [
+                    self._config_path.parent / name for name in tomllib.load(file).get("old_access_keys", ())
+                ]
+            yield from (read_secret_key(path, KeyRole.ACCESS) for path in paths)
 
     def _request_batch_receipt(self, session: Session, debtor: str, batch_id: str) -> BatchReceipt:
         path = "/v1/receipts?" + urlencode({"debtor": debtor, "batch_id": batch_id})
@@ -639,6 +679,7 @@ def _is_short_page(page: HistoryPage) -> bool:
     count += sum(
         1 + len(batch.withdrawal.message) // _MAX_TRANSFER_BYTES for batch in batches if batch.withdrawal
     )
+    count += sum(len(batch.message) // _MAX_TRANSFER_BYTES for batch in batches if batch.message)
     return not is_end_of_epoch and count < _MIN_FULL_PAGE_TRANSFER_COUNT
 
 

@@ -68,6 +68,12 @@ def verify_signature(key: bytes, message: bytes, signature: bytes) -> bool:
     return True
 
 
+def convert_to_x25519(key: bytes) -> bytes:
+    """Maps a strong public key to the Montgomery form of its point, as in RFC 7748."""
+    y = int.from_bytes(key, "little") % 2**255
+    return ((1 + y) * pow(1 - y, -1, _PRIME) % _PRIME).to_bytes(32, "little")
+
+
 def is_curve_point(key: bytes) -> bool:
     return _decode_point(key) is not None
 

@@ -257,6 +257,11 @@ class Batch(FlaggedOptions):
     chain_link: ChainLink | None = None
     cancellation: Cancellation | None = None
     utc_offset_minutes: I16 | None = None
+    message: ByteString | None = None
+
+    def find_message(self, bank: str) -> bytes | None:
+        """Returns the encrypted message if `bank` is its recipient, the creditor of the first transfer."""
+        return self.message if self.transfers and self.transfers[0].creditor == bank else None
 
     def _encode_conditions(self) -> bytes:
         return encode(U64, self.expires_at_ms) + encode_options(self)

@@ -49,6 +49,7 @@ class TransferMatch:
     transfer_index: int
     transfer: Transfer
     outcome: Outcome | BatchResult
+    has_message: bool = False
 
 
 @dataclass(frozen=True)
@@ -227,7 +228,14 @@ class History:
                             body.result.outcomes[index] if isinstance(body.result, Executed) else body.result
                         )
                         yield TransferMatch(
-                            position, entry.time_ms, batch.debtor, batch.batch_id, index, transfer, outcome
+                            position,
+                            entry.time_ms,
+                            batch.debtor,
+                            batch.batch_id,
+                            index,
+                            transfer,
+                            outcome,
+                            batch.find_message(transfer.creditor) is not None,
                         )
 
         def read_page(view: _View) -> LookupPage:

@@ -22,6 +22,9 @@ class TransferSource(MovementSource, tag="transfer"):
     transfer_index: U64
     reference: str | None
     uetr: Uetr | None
+    batch_position: U64
+    #: Whether the entry at `batch_position` has a message for the creditor.
+    has_message: bool
 
 
 @dataclass(frozen=True)
@@ -68,6 +71,8 @@ def list_movements(bank: str, position: int, entry: Entry) -> Iterator[Movement]
                         index,
                         transfer.reference,
                         transfer.uetr,
+                        position,
+                        batch.find_message(transfer.creditor) is not None,
                     )
                     yield Movement(
                         position, entry.time_ms, transfer.currency, sign * transfer.amount, value_date, source

@@ -28,6 +28,7 @@ MAX_TRANSFER_COUNT = 10_000
 MAX_BATCH_ID_CHARACTERS = 35
 MAX_REFERENCE_BYTES = 140
 MAX_WITHDRAWAL_BYTES = 256 << 10
+MAX_MESSAGE_BYTES = 66_000
 MAX_CANCELLED_BATCH_COUNT = 64
 MAX_CANCELLATION_DAYS = 400
 
@@ -164,6 +165,8 @@ def validate_batch(batch: Batch) -> None:
         _validate_cancellation(batch, batch.cancellation)
     is_valid = -720 <= (batch.utc_offset_minutes or 0) <= 840
     require(is_valid, "malformed", "utc_offset_minutes must be -720 to 840")
+    is_valid = len(batch.message or b"") <= MAX_MESSAGE_BYTES
+    require(is_valid, "malformed", f"message exceeds {MAX_MESSAGE_BYTES} bytes")
     if batch.withdrawal is not None:
         message = f"withdrawal.message exceeds {MAX_WITHDRAWAL_BYTES} bytes"
         require(len(batch.withdrawal.message) <= MAX_WITHDRAWAL_BYTES, "malformed", message)

@@ -16,6 +16,7 @@ const MIN_SIGNATURES_PER_THREAD: usize = 256;
 pub struct EntryCounts {
     pub batch_count: u64,
     pub transfer_count: u64,
+    pub message_count: u64,
     pub proof_count: u64,
     pub motion_count: u64,
 }
@@ -142,6 +143,7 @@ impl Replay {
         match &entry.body {
             EntryBody::Batch { batch, .. } => {
                 self.counts.batch_count += 1;
+                self.counts.message_count += u64::from(batch.message.is_some());
                 self.counts.transfer_count += batch.transfers.len() as u64;
             }
             EntryBody::Proof { .. } => self.counts.proof_count += 1,

@@ -6,6 +6,7 @@ mod bank_settings;
 mod ceremony;
 mod clocks;
 mod controls;
+mod delivery;
 mod failover;
 mod fixtures;
 mod governance;

@@ -3,6 +3,7 @@
 mod admission;
 mod feed;
 mod held_payments;
+mod messages;
 mod metrics;
 mod parsing;
 mod payment_list;
@@ -36,6 +37,7 @@ pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
     Router::new()
         .route("/v1/payments/{batch_id}/receipt", get(payments::get_receipt_file))
         .route("/v1/receipts/{position}", get(payments::get_receipt_file_by_position))
+        .route("/v1/messages/{position}", get(messages::get_message))
         .route("/v1/held", get(held_payments::list_held_payments))
         .route("/v1/backlog", get(get_backlog))
         .route("/v1/status", get(queries::get_status))

@@ -29,6 +29,8 @@ pub(super) struct SubmitQuery {
     ignore_columns: Option<String>,
     #[serde(default)]
     pub allow_similar: bool,
+    #[serde(default)]
+    pub deliver: bool,
     pub priority: Option<Priority>,
     pub format: Option<ReportFormat>,
     pub wait_ms: Option<u64>,

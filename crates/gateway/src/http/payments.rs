@@ -10,7 +10,7 @@ use axum::{
 };
 use meridel_api::web::LimitedBody;
 use meridel_client::Client;
-use meridel_iso20022::{MAX_FILE_BYTES, Reason, Rejection};
+use meridel_iso20022::{MAX_FILE_BYTES, Reason, StatusReport};
 use meridel_types::{Error, ErrorCode, Receipt, ReceiptFile};
 use serde::Deserialize;
 
@@ -28,6 +28,7 @@ use crate::{
     credentials::Token,
     driver::PendingCopyError,
     journal::{PaymentRequest, StoredPayment},
+    message::Delivery,
     result::PaymentResult,
     scheduler::Progress,
 };
@@ -57,35 +58,48 @@ pub(super) async fn submit_payment(
     let request = PaymentRequest { target: uri.to_string(), content_type: content_type.into(), body };
     let is_large = request.body.len() > MAX_INLINE_BODY_BYTES;
     let large_reservation = if is_large { Some(gateway.copies.reserve_unknown().await) } else { None };
-    let report = match parse_message(&gateway, &request.body, body_type, options).await? {
-        Ok(mut message) => {
-            let transfer_count = message.payment.batch.transfers.len();
-            let mut reservation =
-                large_reservation.map_or_else(|| gateway.copies.reserve_small(transfer_count), Ok)?;
-            reservation.shrink_to(transfer_count);
-            let ignored_columns = std::mem::take(&mut message.ignored_columns);
-            message.payment = message.payment.with_similar_allowed(query.allow_similar);
-            message.payment.priority = query.priority.unwrap_or(message.payment.priority);
-            let mut tracked = match admit_message(&gateway, &token, message, &request).await? {
-                Ok(tracked) => tracked,
-                Err(cause) => {
-                    let message = format!("the token {:?} may not send this payment: {cause}", token.name);
-                    return Ok(build_refusal(StatusCode::FORBIDDEN, "limit_exceeded", &message));
-                }
-            };
-            drop(request);
-            tracked.wait_unless_held(&gateway, &mut reservation, wait).await;
-            let mut report = tracked.build_report(&gateway).await?;
-            report.ignored_columns = ignored_columns;
-            report
+    let format = query.format.unwrap_or(default_format);
+    let mut message = match parse_message(&gateway, &request.body, body_type, options).await? {
+        Ok(message) => message,
+        Err(rejection) => {
+            let answer = gateway.driver.answer_rejection(rejection, &*gateway.submitter).await;
+            return Ok(report_rejection(&gateway, &token, answer)?.to_response(format));
         }
-        Err(rejection) => report_rejection(&gateway, &token, rejection).await?,
     };
-    Ok(report.to_response(query.format.unwrap_or(default_format)))
+    let transfer_count = message.payment.batch.transfers.len();
+    let mut reservation =
+        large_reservation.map_or_else(|| gateway.copies.reserve_small(transfer_count), Ok)?;
+    reservation.shrink_to(transfer_count);
+    let ignored_columns = std::mem::take(&mut message.ignored_columns);
+    message.payment = message.payment.with_similar_allowed(query.allow_similar);
+    message.payment.priority = query.priority.unwrap_or(message.payment.priority);
+    message.payment.delivery = query.deliver.then_some(Delivery::StoredRequest);
+    if query.deliver
+        && let Err(rejection) = message.payment.check_deliverable(request.body.len())
+    {
+        let answer = gateway.driver.refuse_new_payment(&message, rejection, &*gateway.submitter).await;
+        return Ok(report_rejection(&gateway, &token, answer)?.to_response(format));
+    }
+    let mut tracked = match admit_message(&gateway, &token, message, &request).await? {
+        Ok(tracked) => tracked,
+        Err(cause) => {
+            let message = format!("the token {:?} may not send this payment: {cause}", token.name);
+            return Ok(build_refusal(StatusCode::FORBIDDEN, "limit_exceeded", &message));
+        }
+    };
+    drop(request);
+    tracked.wait_unless_held(&gateway, &mut reservation, wait).await;
+    let mut report = tracked.build_report(&gateway).await?;
+    report.ignored_columns = ignored_columns;
+    Ok(report.to_response(format))
 }
 
-async fn report_rejection(gateway: &Gateway, token: &Token, rejection: Rejection) -> Result<Report, Error> {
-    match gateway.driver.answer_rejection(rejection, &*gateway.submitter).await {
+fn report_rejection(
+    gateway: &Gateway,
+    token: &Token,
+    answer: anyhow::Result<(PaymentResult, StatusReport)>,
+) -> Result<Report, Error> {
+    match answer {
         Ok((result, report)) => {
             gateway.monitor.record_invalid_message(&token.name, &report);
             Ok(Report::from_result(&result, report))

@@ -25,6 +25,7 @@ pub(super) struct Report {
     content: StatusReport,
     /// The position and the epoch of the verified receipt.
     receipt: Option<(u64, u64)>,
+    has_message: bool,
     pub ignored_columns: Vec<String>,
 }
 
@@ -38,6 +39,9 @@ struct JsonReport<'a> {
     message: Option<&'a str>,
     position: Option<u64>,
     epoch: Option<u64>,
+    /// Whether the ordered copy delivers a file.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_message: bool,
     transfers: Vec<JsonTransferStatus<'a>>,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     ignored_columns: &'a [String],
@@ -57,7 +61,7 @@ struct JsonTransferStatus<'a> {
 
 impl Report {
     fn new(http_status: StatusCode, content: StatusReport) -> Self {
-        Self { http_status, content, receipt: None, ignored_columns: Vec::new() }
+        Self { http_status, content, receipt: None, has_message: false, ignored_columns: Vec::new() }
     }
 
     pub fn from_pending(original: OriginalMessage, reason: String) -> Self {
@@ -76,7 +80,12 @@ impl Report {
             },
         };
         let receipt = result.get_receipt().map(|receipt| (receipt.position, receipt.entry.epoch));
-        Self { receipt, ..Self::new(http_status, content) }
+        let batch = result.get_receipt().and_then(|receipt| receipt.entry.as_batch());
+        Self {
+            receipt,
+            has_message: batch.is_some_and(|batch| batch.message.is_some()),
+            ..Self::new(http_status, content)
+        }
     }
 
     pub fn to_response(&self, format: ReportFormat) -> Response {
@@ -120,6 +129,7 @@ impl Report {
             message,
             position: self.receipt.map(|(position, _)| position),
             epoch: self.receipt.map(|(_, epoch)| epoch),
+            has_message: self.has_message,
             transfers: transfers.collect(),
             ignored_columns: &self.ignored_columns,
         }

@@ -10,7 +10,7 @@ use super::{
     expiries::{Expiry, store_expiry},
     known::KnownReader,
     payments::{StoredPayment, delete_finished_payment, insert_payment, list_payments},
-    readings::{PaymentRequest, is_unverified, store_request, verify_reading},
+    readings::{PaymentRequest, insert_request, is_unverified, store_request, verify_reading},
     records::Records,
     restore::{is_suspended, remove_suspension},
     retention::is_older_than_index,
@@ -120,7 +120,9 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
                 if is_unverified(records, stored.sequence)? {
                     return Ok(Admission::Refused(Refusal::from_conflict(batch)));
                 }
-                store_request(records, stored.sequence, &request)?;
+                if stored.payment.delivery.is_none() {
+                    store_request(records, stored.sequence, &request)?;
+                }
                 remove_suspension(records, stored.sequence)?;
                 store_expiry(records, stored.sequence, expiry)?;
             }
@@ -175,6 +177,9 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
     if expiry.is_some_and(|expiry| expiry.provisional_start.is_some()) {
         store_expiry(records, sequence, expiry)?;
     }
-    store_request(records, sequence, &request)?;
+    match payment.delivery {
+        Some(_) => insert_request(records, sequence, &request)?,
+        None => store_request(records, sequence, &request)?,
+    }
     Ok(Admission::Accepted(StoredPayment { sequence, payment, result: None }))
 }

@@ -129,6 +129,7 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
             similar_policy: SimilarPolicy::RefuseOnSameDate,
             priority: Priority::Normal,
             origin: None,
+            delivery: None,
         };
         let batch = &payment.batch;
         let has_same_shape = batch.transfers.len() == payment.original.transactions.len();

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     identity::{Identity, SimilarPolicy},
-    message::{Origin, Payment, Priority},
+    message::{Delivery, Origin, Payment, Priority},
     result::PaymentResult,
 };
 
@@ -53,6 +53,9 @@ struct Description(
     #[serde(default)] SimilarPolicy,
     #[serde(default)] Priority,
     #[serde(default)] Option<Origin>,
+    /// Whether the request is delivered.
+    #[serde(default)]
+    bool,
 );
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -174,11 +177,19 @@ pub(super) fn load_payment(records: Records, record: PaymentRecord) -> Result<St
         }
         None => None,
     };
-    let Description(original, window, similar_policy, priority, origin) =
+    let Description(original, window, similar_policy, priority, origin, is_delivered) =
         serde_json::from_slice(&description)?;
     Ok(StoredPayment {
         sequence,
-        payment: Arc::new(Payment { batch, original, window, similar_policy, priority, origin }),
+        payment: Arc::new(Payment {
+            batch,
+            original,
+            window,
+            similar_policy,
+            priority,
+            origin,
+            delivery: is_delivered.then_some(Delivery::StoredRequest),
+        }),
         result,
     })
 }
@@ -228,8 +239,9 @@ pub(super) fn insert_payment(
 }
 
 fn store_payment(records: Records, sequence: u64, payment: &Payment) -> Result<()> {
-    let Payment { batch, original, window, similar_policy, priority, origin } = payment;
-    let description = serde_json::to_vec(&(original, window, similar_policy, priority, origin))?;
+    let Payment { batch, original, window, similar_policy, priority, origin, delivery } = payment;
+    let description =
+        serde_json::to_vec(&(original, window, similar_policy, priority, origin, delivery.is_some()))?;
     let record = PaymentRecord { sequence, batch: batch.clone(), description };
     records.put_value(&build_key(Table::Payments, &batch.batch_id), &record)
 }

@@ -178,12 +178,16 @@ pub(super) fn find_deadline_ms(records: Records, sequence: u64) -> Result<Option
 /// Replaces the stored request of a pending payment.
 pub(super) fn store_request(records: Records, sequence: u64, request: &PaymentRequest) -> Result<()> {
     remove_request(records, sequence)?;
-    let stored_bytes = read_stored_bytes(records)? + request.count_bytes();
-    if stored_bytes <= MAX_STORED_BYTES {
-        records.put_value(&build_request_key(sequence), request)?;
-        write_stored_bytes(records, stored_bytes)?;
+    if read_stored_bytes(records)? + request.count_bytes() <= MAX_STORED_BYTES {
+        insert_request(records, sequence, request)?;
     }
     Ok(())
+}
+
+/// Ignores [`MAX_STORED_BYTES`]. The limits of the backlog and of a delivered file bound such requests.
+pub(super) fn insert_request(records: Records, sequence: u64, request: &PaymentRequest) -> Result<()> {
+    records.put_value(&build_request_key(sequence), request)?;
+    write_stored_bytes(records, read_stored_bytes(records)? + request.count_bytes())
 }
 
 /// Call it when the payment has its result.

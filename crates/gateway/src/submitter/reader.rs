@@ -3,7 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -55,8 +55,6 @@ pub(crate) struct LedgerReader {
     client: Client,
     client_config_path: PathBuf,
     driver: Driver,
-    /// The members, and the epoch in which they were read.
-    members: Mutex<Option<(u64, Arc<[MemberRecord]>)>>,
     payment_key: watch::Sender<Arc<KeyHandle>>,
     /// It is unknown until `time` has a read.
     is_fenced: AtomicBool,
@@ -72,7 +70,6 @@ impl LedgerReader {
             client: driver.client.clone(),
             client_config_path,
             driver,
-            members: Mutex::default(),
             is_fenced: AtomicBool::new(false),
             is_halted: AtomicBool::new(false),
             has_failed_member_read: AtomicBool::new(false),
@@ -126,7 +123,7 @@ impl LedgerReader {
         let (ledger, time_ms) = (read.ledger, read.ledger.time_ms);
         let arrival = Instant::now();
         self.is_halted.store(read.halt.is_some(), Ordering::Relaxed);
-        let members = self.fetch_members(read.membership.get_epoch()).await?;
+        let members = self.driver.fetch_members(read.membership.get_epoch()).await?;
         let own = members.iter().find(|record| record.member.bank == self.client.get_bank());
         let ledger_key = own.context("the bank is no member")?.member.payment_key.key;
         let view = LedgerView { date: Date::from_unix_ms(time_ms), payment_key: Some(ledger_key) };
@@ -152,17 +149,5 @@ impl LedgerReader {
             Some(Arc::clone(&self.payment_key.borrow())).filter(|key| key.get_public_key() == ledger_key);
         self.is_fenced.store(payment_key.is_none(), Ordering::Relaxed);
         payment_key
-    }
-
-    /// Reads the members once in each epoch, since every change of a member starts a new one.
-    async fn fetch_members(&self, epoch: u64) -> Result<Arc<[MemberRecord]>> {
-        let lock_members = || self.members.lock().expect("no holder of the lock panics");
-        if let Some((_, members)) = lock_members().clone().filter(|&(cached_epoch, _)| cached_epoch >= epoch)
-        {
-            return Ok(members);
-        }
-        let members = Arc::from(self.client.get_members().await?);
-        *lock_members() = Some((epoch, Arc::clone(&members)));
-        Ok(members)
     }
 }

@@ -11,6 +11,7 @@ mod bank_settings;
 mod crashes;
 mod damage;
 mod delayed_copies;
+mod delivery;
 mod duplicates;
 mod failover;
 mod first_scan;

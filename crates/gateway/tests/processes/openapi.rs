@@ -30,23 +30,28 @@ fn document_matches_the_routes_and_their_answers() {
 
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
+    let mut payment = build_json("id", &[(1, 5), (2, 9_000_000_000_000)]);
+    payment["transfers"][0]["reference"] = "INV-1".into();
+    // The bank is the recipient of its own message.
+    (0..2).for_each(|index| payment["transfers"][index]["creditor"] = "B001ZZT0".into());
     let assert_answer = |path: &str, method: &str, answer: Answer, status: u16| {
         assert_eq!(answer.status, status, "{method} {path}: {answer:?}");
         let responses = &paths[path][method]["responses"];
         let response = responses.get(status.to_string()).unwrap_or(&responses["default"]);
         let content = &resolve_reference(&document, response)["content"];
         match serde_json::from_str(&answer.text) {
+            _ if content.get("application/octet-stream").is_some() => {
+                assert_eq!(answer.text, payment.to_string())
+            }
             Ok(body) => assert_schema(&document, &content["application/json"]["schema"], &body),
             Err(_) => assert!(content.as_object().unwrap().keys().any(|name| name != "application/json")),
         }
     };
-    let mut payment = build_json("id", &[(1, 5), (2, 9_000_000_000_000)]);
-    payment["transfers"][0]["reference"] = "INV-1".into();
     let schema = &paths["/v1/payments"]["post"]["requestBody"]["content"]["application/json"]["schema"];
     assert_schema(&document, schema, &payment);
     let held = add_elements(&build_pacs_without_uetrs("held", &[(3, 1)]), &format_value_date(9));
     for (answer, status) in [
-        (gateway.post_json("", &payment), 200),
+        (gateway.post_json("deliver=true", &payment), 200),
         (gateway.post_xml("format=json", &held), 202),
         (gateway.post_json("", &build_json("id", &[(4, 1)])), 409),
         (gateway.post_json("", &build_json("zero", &[(4, 0)])), 422),

@@ -47,7 +47,7 @@ fn convert_event(event: Event) -> Option<Mark> {
         KeyDeclaredStolen, ExclusionByProof, ExclusionByMotion, ExclusionRefused, SecondRefusalInHalt,
         MotionRejected, SeveralExclusionsInOneEpoch, HaltEndedByAdmission, HaltEndedByReadmission,
         HaltEndedByWithdrawal, VoterAdmitted, VoterReadmitted, VotingKeyReplaced, PaymentKeyReplaced,
-        BatchCancelled, BankFrozen, BankUnfrozen, MemberSuspended,
+        BatchCancelled, MessageDelivered, BankFrozen, BankUnfrozen, MemberSuspended,
     }
 }
 

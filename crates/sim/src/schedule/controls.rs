@@ -1,17 +1,35 @@
-//! What a schedule draws to exercise cancellations, freezes and suspensions.
+//! What a schedule draws to exercise cancellations, freezes, suspensions and delivered messages.
 
-use meridel_types::{Batch, Cancellation, CancelledBatch, Item, MotionAction, api::Request};
+use meridel_types::{
+    Batch, Cancellation, CancelledBatch, Item, MAX_MESSAGE_BYTES, MotionAction, SealedMessage, api::Request,
+};
 
 use super::{Schedule, WeightedAction};
 use crate::{Violation, get_bank};
 
-/// Returns the requests that the schedule of `seed` adds to the usual ones. Only every eighth has any: a
+/// Returns the requests that the schedule of `seed` adds to the usual ones. Few schedules have any: a
 /// restricted bank settles nothing, and the seeds that tests name keep their schedules.
 pub(super) fn list_control_requests(seed: u64) -> &'static [WeightedAction] {
-    if seed % 8 == 3 { &[(Schedule::cancel_batch, 4), (Schedule::change_controls, 6)] } else { &[] }
+    match seed % 16 {
+        3 | 11 => &[(Schedule::cancel_batch, 4), (Schedule::change_controls, 6)],
+        13 => &[(Schedule::deliver_message, 4)],
+        _ => &[],
+    }
 }
 
 impl Schedule {
+    /// Lets two copies of a batch race, whose messages differ. The ledger reads neither.
+    fn deliver_message(&mut self) -> Result<(), Violation> {
+        let debtor = self.choose_voter();
+        let batch = self.cluster.build_batch(debtor, &format!("b{}", self.submitted.len()), 1);
+        for byte in 0..2 {
+            let length = self.choose(&[None, Some(0), Some(900), Some(900), Some(MAX_MESSAGE_BYTES)]);
+            let message = length.map(|length| SealedMessage(vec![byte; length]));
+            self.submit_item(self.cluster.sign_batch(Batch { message, ..batch.clone() }));
+        }
+        Ok(())
+    }
+
     /// Lets a batch race with its cancellation, which names another spelling of its id.
     fn cancel_batch(&mut self) -> Result<(), Violation> {
         let debtor = self.choose_voter();

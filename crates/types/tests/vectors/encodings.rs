@@ -95,6 +95,7 @@ fn generate_valid_cases() -> Vec<Value> {
             ..plain.clone()
         },
         Batch { not_before_ms: Some(1), utc_offset_minutes: Some(-300), ..plain.clone() },
+        Batch { message: Some(SealedMessage(vec![1, 2, 255])), ..plain.clone() },
         plain,
     ] {
         let signed = variant.sign(&consortium.secrets[1].payment_key);

@@ -120,6 +120,7 @@ fn damage_batch(ledger: &TestLedger, mut damages: Damages<'_>) {
     damages.add("changed predecessor", "/batch/predecessor", "other", InvalidSignature);
     damages.add("removed predecessor", "/batch/predecessor", (), InvalidSignature);
     damages.add("removed not-before time", "/batch/not_before_ms", (), InvalidSignature);
+    damages.add("added message", "/batch/message", "00", InvalidSignature);
     damages.add("changed amount", "/batch/transfers/1/amount", MAX_AMOUNT - 1, InvalidSignature);
 }
 
