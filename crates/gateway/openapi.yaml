@@ -26,7 +26,7 @@ paths:
         required: true
         content:
           application/json: { schema: { $ref: "#/components/schemas/Payment" } }
-          application/xml: { schema: { type: string, description: pacs.008 or pacs.009 } }
+          application/xml: { schema: { type: string, description: "pacs.008, pacs.009 or pacs.004" } }
           text/csv: { schema: { type: string, description: Amounts are major units } }
       responses: &reports
         "200": { $ref: "#/components/responses/Final" }

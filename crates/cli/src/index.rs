@@ -56,6 +56,10 @@ pub async fn save_index(index: &HistoryIndex, freshness: &FreshnessArguments) {
     if !freshness.allow_stale {
         refresh_members(index.get_client()).await;
     }
+    save_records(index).await;
+}
+
+pub async fn save_records(index: &HistoryIndex) {
     if !index.is_temporary()
         && let Err(error) = index.save_records().await
     {

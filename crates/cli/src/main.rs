@@ -70,7 +70,7 @@ enum Command {
     },
     /// Run a bank's payment gateway, or back up its journal
     Gateway(gateway::GatewayArguments),
-    /// Sign and submit a CSV, pacs.008 or pacs.009 file, and verify its receipt
+    /// Sign and submit a CSV, pacs.008, pacs.009 or pacs.004 file, and verify its receipt
     Submit(submit::SubmitArguments),
     /// Read a balance, fresh and verified
     Balance(read::BalanceArguments),

@@ -15,6 +15,7 @@ use meridel_gateway::{
     message::{Delivery, FileParser, Message, Payment},
     result::{PaymentResult, Refusal},
 };
+use meridel_index::HistoryIndex;
 use meridel_iso20022::{
     Directory, MAX_FILE_BYTES, OriginalMessage, ParseOptions, Reason, Rejection, StatusReport, TextEncoding,
     format_amount, parse_payment_file,
@@ -27,6 +28,7 @@ use crate::{
     describe::{describe_entry, describe_halt},
     failure::SubmitFailure,
     files::{OutputFile, read_bounded},
+    index::{run_with_progress, save_records},
     output::{Output, print_note},
     receipt::{ReceiptSummary, write_receipt},
 };
@@ -38,7 +40,7 @@ const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Args)]
 pub struct SubmitArguments {
-    /// The payments: CSV, pacs.008 or pacs.009
+    /// The payments: CSV, pacs.008, pacs.009 or pacs.004
     file: PathBuf,
     /// The bank's client.toml
     #[arg(long, value_name = "FILE", env = CONFIG_VARIABLE, required_unless_present = "dry_run")]
@@ -135,8 +137,8 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         Ok(mut message) => {
             warn_about_ignored_columns(&message.ignored_columns);
             message.payment = message.payment.with_similar_allowed(arguments.allow_similar);
-            message.payment.delivery = arguments.deliver.then(|| Delivery::File(bytes.into()));
-            submit_message(&client, &driver, message, start, validity_ms, timeout).await
+            message.payment.delivery = arguments.deliver.then(|| Delivery::File(bytes[..].into()));
+            submit_message(&client, &driver, message, bytes.len(), start, validity_ms, timeout).await
         }
         Err(rejection) => {
             let (original, cause) =
@@ -281,15 +283,20 @@ async fn submit_message(
     client: &Client,
     driver: &Driver,
     message: Message,
+    file_length: usize,
     start: Instant,
     validity_ms: u64,
     timeout: Duration,
 ) -> (OriginalMessage, Result<Answer>) {
     let original = driver.describe_payment(&message.payment);
-    if let Some(Delivery::File(file)) = &message.payment.delivery
-        && let Err(rejection) = message.payment.check_deliverable(file.len())
+    let check_return = |original_uetr, transfer| async move {
+        let index = HistoryIndex::open(client.clone())?;
+        let check = run_with_progress(&index, index.check_return(original_uetr, &transfer)).await?;
+        save_records(&index).await;
+        Ok(check)
+    };
+    if let Some(answer) = driver.screen_message(&message, file_length, check_return, client).await.transpose()
     {
-        let answer = driver.refuse_new_payment(&message, rejection, client).await;
         return (original, answer.map(|(result, report)| Answer { result, report }));
     }
     match driver.scan_and_identify_payment(message).await {

@@ -388,34 +388,6 @@ impl Driver {
         Ok((result, report))
     }
 
-    /// Returns the answer to a valid message that must not become a new payment, for the cause `rejection`.
-    /// A retry gets the answer of its first copy.
-    pub async fn refuse_new_payment(
-        &self,
-        message: &Message,
-        rejection: Rejection,
-        sender: &impl RecordSender,
-    ) -> Result<(PaymentResult, StatusReport)> {
-        let ledger = self.scan_history().await?.0.ledger;
-        let time_ms = Some(ledger.time_ms);
-        let payment = Arc::new(self.identify_payment(message, time_ms).await?.0);
-        self.record_refusal(&payment, false, ledger.time_ms, sender).await?;
-        if self.journal.has_open_copy(payment.compute_identity(), time_ms).await? {
-            bail!(PendingCopyError { original: self.describe_payment(&payment), rejection });
-        }
-        let entries = self.journal.search_date_window(&payment, ledger).await?;
-        let result = match self.journal.find_earlier_use(payment.compute_identity(), time_ms, entries).await?
-        {
-            Some(Verdict::Retry { position }) => {
-                PaymentResult::Ordered(self.client.get_committed_receipt(position).await?)
-            }
-            Some(Verdict::Refuse(known)) => PaymentResult::Refused(known.add_cause(&rejection)),
-            _ => PaymentResult::Refused(Refusal::from_rejection(rejection)),
-        };
-        let report = self.build_report(&payment, &result).await?;
-        Ok((result, report))
-    }
-
     /// Returns the ledger's own record of a conflict, if the ledger too has the id of the refused payment.
     pub async fn obtain_conflict_receipt<F: Future<Output = Result<Receipt>>>(
         &self,

@@ -3,10 +3,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use meridel_client::{Client, ClientConfig, Verifier};
 use meridel_index::{HistoryIndex, IndexError};
-use meridel_types::{Error, ErrorCode};
+use meridel_iso20022::Rejection;
+use meridel_types::{Error, ErrorCode, Transfer, Uetr};
 use tokio::{
     runtime::{Builder, Handle},
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -19,6 +20,7 @@ const QUERY_THREAD_COUNT: usize = 2;
 /// A lookup holds up to 20 MB.
 const MAX_LOOKUP_COUNT: usize = 16;
 const LOOKUP_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+const RETURN_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Statements in temporary files that their clients have yet to read.
 const MAX_STATEMENT_COUNT: usize = 16;
 const MAX_FEED_COUNT: usize = 64;
@@ -70,6 +72,20 @@ impl HistoryService {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(query(self.query_index.clone()), &self.query_runtime);
         tasks.join_all().await.pop().expect("one task was spawned")
+    }
+
+    pub async fn check_return(
+        &self,
+        original_uetr: Uetr,
+        transfer: Transfer,
+    ) -> Result<Result<(), Rejection>> {
+        let _permit = self.acquire_lookup_permit().await?;
+        let check = self.run_query(|index| async move {
+            index.check_return(original_uetr, &transfer).await.map_err(convert_index_error)
+        });
+        let result = tokio::time::timeout(RETURN_CHECK_TIMEOUT, check).await.ok();
+        Ok(result
+            .with_context(|| format!("the ledger has not answered within {RETURN_CHECK_TIMEOUT:?}"))??)
     }
 
     pub fn acquire_feed_permit(&self) -> Result<OwnedSemaphorePermit, Error> {

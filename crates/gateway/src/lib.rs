@@ -23,6 +23,7 @@ pub mod message;
 mod monitoring;
 pub mod result;
 mod scheduler;
+mod screening;
 mod submitter;
 mod token_limits;
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use meridel_api::web::parse_json;
-use meridel_client::{Client, check_deliverable};
+use meridel_client::Client;
 use meridel_iso20022::{
     Directory, OriginalMessage, ParseOptions, PaymentFile, Reason, Rejection, SettlementWindow, decode_text,
     parse_payment_file,
@@ -123,10 +123,6 @@ impl Payment {
             similar_policy: if allows_similar { SimilarPolicy::Allow } else { SimilarPolicy::Refuse },
             ..self
         }
-    }
-
-    pub fn check_deliverable(&self, file_length: usize) -> Result<(), Rejection> {
-        check_deliverable(self.batch.transfers.iter().map(|transfer| transfer.creditor), file_length)
     }
 
     pub(crate) fn compute_content(&self) -> BatchContent {

@@ -22,6 +22,7 @@ mod index;
 mod lookup;
 mod merge;
 mod records;
+mod returns;
 mod segment;
 mod snapshot;
 mod statement;

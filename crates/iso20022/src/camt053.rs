@@ -5,7 +5,7 @@ use std::{
     io::{self, BufReader, BufWriter, Seek, Write},
 };
 
-use meridel_types::{BankId, Currency, Hash};
+use meridel_types::{BankId, Currency, Hash, find_returned_uetr};
 
 use crate::{
     BusinessTimeZone, Movement, MovementSource, StatementHeader, StatementSummary, format_amount,
@@ -184,6 +184,12 @@ impl Schema {
     ) -> io::Result<()> {
         let (entry_id, date) = (format_entry_id(movement), account.time_zone.get_date(movement.time_ms));
         let transaction_code = match (&movement.source, movement.amount < 0) {
+            // The family is that of the payment that is returned.
+            (MovementSource::Transfer { creditor, reference, uetr, .. }, is_debit)
+                if find_returned_uetr(*creditor, reference.as_deref(), *uetr).is_some() =>
+            {
+                ["PMNT", if is_debit { "RCDT" } else { "ICDT" }, "RRTN"]
+            }
             (MovementSource::Transfer { .. }, true) => ["PMNT", "ICDT", "FICT"],
             (MovementSource::Transfer { .. }, false) => ["PMNT", "RCDT", "FICT"],
             (MovementSource::Funding { .. }, true) => ["ACMT", "MDOP", "OTHR"],

@@ -284,7 +284,7 @@ impl BatchReader<'_> {
                 transaction_id: find_cell("transactionid")
                     .and_then(|cell| parse_identifier("transaction_id", cell).ok()),
                 uetr: find_cell("uetr").and_then(|cell| parse_uetr(cell).ok()),
-                instruction_id: None,
+                ..OriginalTransaction::default()
             }
         };
         let stated_id = rows.iter().find_map(|row| self.header.find_cell(row, "batchid"));

@@ -5,8 +5,8 @@ use roxmltree::{Attribute, Node};
 
 use crate::{
     ParseOptions, Reason, Rejection,
-    envelope::ENVELOPE,
-    pacs_elements::{APPLICATION_HEADER, DOCUMENT, TimeField},
+    envelope::{ENVELOPE, RETURN_WRAPPERS},
+    pacs_elements::{APPLICATION_HEADER, DOCUMENT, RETURN_DOCUMENT, TimeField},
     rejection::quote_excerpt,
     xml_reader::Element,
 };
@@ -68,19 +68,22 @@ fn is_test_service(name: &str) -> bool {
     has_word(name, TEST_WORDS) || name.contains('!')
 }
 
-/// Whether `text` starts with an ISO 20022 message type other than a credit transfer.
-fn is_other_message_type(text: &str) -> bool {
+/// Whether `text` starts with an ISO 20022 message type other than a credit transfer, or if `is_return` a return.
+fn is_other_message_type(text: &str, is_return: bool) -> bool {
     let Some((area, number)) = text.get(..8).and_then(|prefix| prefix.split_once('.')) else { return false };
     area.len() == 4
         && number.bytes().all(|byte| byte.is_ascii_digit())
-        && !(area.eq_ignore_ascii_case("pacs") && matches!(number, "008" | "009"))
+        && !(area.eq_ignore_ascii_case("pacs")
+            && matches!((number, is_return), ("008" | "009", false) | ("004", true)))
 }
 
 /// Whether `namespace` is the schema of another message, such as `urn:swift:xsd:xsys.011.001.01`.
 /// The business areas `head` and `nvlp` define headers and envelopes.
-fn is_other_message_namespace(namespace: &str) -> bool {
+fn is_other_message_namespace(namespace: &str, is_return: bool) -> bool {
     namespace.split([':', '/', '$']).any(|segment| {
-        is_other_message_type(segment) && !segment.starts_with("head.") && !segment.starts_with("nvlp.")
+        is_other_message_type(segment, is_return)
+            && !segment.starts_with("head.")
+            && !segment.starts_with("nvlp.")
     })
 }
 
@@ -112,16 +115,21 @@ impl<'a> Instructions<'a> {
     pub(crate) fn collect(
         document: Element<'a>,
         header: Option<Element<'a>>,
+        is_return: bool,
         options: &ParseOptions,
     ) -> (Self, Result<(), Rejection>) {
         let parts = Vec::from_iter(
-            header.map(|header| (header, APPLICATION_HEADER)).into_iter().chain([(document, DOCUMENT)]),
+            header
+                .map(|header| (header, APPLICATION_HEADER))
+                .into_iter()
+                .chain([(document, if is_return { RETURN_DOCUMENT } else { DOCUMENT })]),
         );
         let mut checker = Checker {
             parts: parts.iter().map(|(part, _)| part.0).collect(),
             ancestors: parts.iter().flat_map(|(part, _)| part.0.ancestors().skip(1)).collect(),
             declared_names: Some(&options.envelope_elements),
             accepts_test_messages: options.accepts_test_messages,
+            is_return,
             test_marker: None,
         };
         let mut check = checker.check_children(Element(document.0.document().root()), ENVELOPE);
@@ -154,12 +162,16 @@ struct Checker<'a, 'b> {
     /// The names that the bank has added to the envelope's table. `None` inside `parts`.
     declared_names: Option<&'b [String]>,
     accepts_test_messages: bool,
+    is_return: bool,
     test_marker: Option<String>,
 }
 
 impl<'a> Checker<'a, '_> {
     fn is_declared(&self, name: &str) -> bool {
-        self.declared_names.is_some_and(|names| names.iter().any(|declared| declared == name))
+        self.declared_names.is_some_and(|names| {
+            names.iter().any(|declared| declared == name)
+                || (self.is_return && RETURN_WRAPPERS.contains(&name))
+        })
     }
 
     fn reject_unknown(&self, element: Element, description: &str) -> Rejection {
@@ -223,7 +235,7 @@ impl<'a> Checker<'a, '_> {
     fn apply_rule(&mut self, parent: Element<'a>, child: Element<'a>, rule: Rule) -> Result<(), Rejection> {
         match rule {
             Descriptive => Ok(()),
-            Wrapper(_) if is_other_message_namespace(child.get_namespace()) => {
+            Wrapper(_) if is_other_message_namespace(child.get_namespace(), self.is_return) => {
                 let namespace = quote_excerpt(child.get_namespace());
                 let cause = format!(
                     "is in the namespace {namespace} of another message, which only quotes a payment"
@@ -233,8 +245,9 @@ impl<'a> Checker<'a, '_> {
             Wrapper(rules) => self.check_children(child, rules),
             Service => list_leaf_texts(child).try_for_each(|name| self.check_service(child, &name)),
             MessageType => list_leaf_texts(child).try_for_each(|text| match &text {
-                text if is_other_message_type(text) => {
-                    Err(reject_value(child, text, "the file is no credit transfer, and only quotes one"))
+                text if is_other_message_type(text, self.is_return) => {
+                    let kind = if self.is_return { "return" } else { "credit transfer" };
+                    Err(reject_value(child, text, &format!("the file is no {kind}, and only quotes one")))
                 }
                 text if has_word(text, ADVICE_WORD) => Err(reject_value(child, text, ADVICE_CAUSE)),
                 _ => Ok(()),

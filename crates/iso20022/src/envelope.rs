@@ -31,6 +31,9 @@ pub(crate) static ENVELOPE: Rules = &[
     ("Fault", Refused(IS_REPORT)),
 ];
 
+/// Like the wrappers of [`ENVELOPE`], for a return alone.
+pub(crate) const RETURN_WRAPPERS: [&str; 2] = ["FedwireFundsPaymentReturn", "FedNowPaymentReturn"];
+
 /// Version 2 of the XML format of Swift Alliance Access.
 static ALLIANCE_DATA_UNIT: Rules = &[
     (

@@ -24,9 +24,40 @@ use TimeField::*;
 
 const SETTLES_ELSEWHERE: &str = "the money moves outside this ledger, or by another message";
 
-const BODY_NAMES: &str = "FIToFICstmrCdtTrf FICdtTrf FinInstnCdtTrf";
+const BODY_NAMES: &str = "FIToFICstmrCdtTrf FICdtTrf FinInstnCdtTrf PmtRtr";
 
-pub(crate) const DOCUMENT: Rules = &[(BODY_NAMES, Children(BODY))];
+pub(crate) const DOCUMENT: Rules = &[("FIToFICstmrCdtTrf FICdtTrf FinInstnCdtTrf", Children(BODY))];
+
+pub(crate) const RETURN_DOCUMENT: Rules = &[(
+    "PmtRtr",
+    Children(&[
+        ("GrpHdr", Children(RETURN_GROUP_HEADER)),
+        ("TxInf", Children(RETURN_TRANSACTION)),
+        ("OrgnlGrpInf SplmtryData", Descriptive),
+    ]),
+)];
+
+const RETURN_GROUP_HEADER: Rules = &[
+    ("MsgId CreDtTm NbOfTxs CtrlSum TtlRtrdIntrBkSttlmAmt InstgAgt InstdAgt", Mapped),
+    ("IntrBkSttlmDt", Time(ValueDate)),
+    ("SttlmInf", Children(SETTLEMENT_INSTRUCTION)),
+    ("Authstn BtchBookg GrpRtr", Descriptive),
+];
+
+const RETURN_TRANSACTION: Rules = &[
+    ("RtrId OrgnlUETR RtrdIntrBkSttlmAmt InstgAgt InstdAgt", Mapped),
+    ("IntrBkSttlmDt", Time(ValueDate)),
+    ("SttlmPrty", AnyCode),
+    // The payment that is returned.
+    (
+        "OrgnlGrpInf OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlClrSysRef OrgnlIntrBkSttlmAmt \
+         OrgnlIntrBkSttlmDt OrgnlTxRef",
+        Descriptive,
+    ),
+    // RtrdIntrBkSttlmAmt is the result of these.
+    ("RtrdInstdAmt XchgRate CompstnAmt ChrgBr ChrgsInf", Descriptive),
+    ("SttlmTmIndctn ClrSysRef RtrChain RtrRsnInf SplmtryData", Descriptive),
+];
 
 const BODY: Rules = &[
     ("GrpHdr", Children(GROUP_HEADER)),

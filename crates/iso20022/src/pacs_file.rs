@@ -1,4 +1,4 @@
-//! Maps a pacs.008 or pacs.009 message to a batch.
+//! Maps a pacs.008, pacs.009 or pacs.004 message to a batch.
 
 use meridel_types::{BankId, Date, MAX_TRANSFER_COUNT};
 use roxmltree::Document;
@@ -62,17 +62,7 @@ fn add_transaction_number(index: usize) -> impl Fn(Rejection) -> Rejection {
     move |rejection| rejection.add_location(format_args!("transaction {}", index + 1))
 }
 
-fn read_identifiers(transaction: Element) -> Result<OriginalTransaction, Rejection> {
-    Ok(OriginalTransaction {
-        instruction_id: transaction.find_text("PmtId/InstrId")?,
-        end_to_end_id: transaction.find_text("PmtId/EndToEndId")?,
-        transaction_id: transaction.find_text("PmtId/TxId")?,
-        uetr: transaction.find_text("PmtId/UETR")?.as_deref().map(parse_uetr).transpose()?,
-        terms: None,
-    })
-}
-
-/// Returns the id and the type of a message that is no credit transfer, by which its sender matches the refusal.
+/// Returns the id and the type of a message that is no payment, by which its sender matches the refusal.
 fn describe_other_message(document: Element, header: Option<Element>, name: &str) -> Option<OriginalMessage> {
     let body = document.list_all_children().next()?;
     let paths = ["GrpHdr/MsgId", "MsgHdr/MsgId", "Assgnmt/Id"].map(|path| (body, path));
@@ -96,16 +86,57 @@ impl<'a> Message<'a> {
                 (FileFormat::Pacs009, "FinInstnCdtTrf")
             }
             Some(("pacs.009.001", _)) => (FileFormat::Pacs009, "FICdtTrf"),
+            Some(("pacs.004.001", "09" | "10")) => (FileFormat::Pacs004, "PmtRtr"),
             _ => {
-                let cause = format!("the message is {}, expected pacs.008 or pacs.009", quote_excerpt(name));
+                let cause = format!(
+                    "the message is {}, expected pacs.008 or pacs.009, or pacs.004.001.09 or .10",
+                    quote_excerpt(name)
+                );
                 let original = describe_other_message(document, application_header, name).map(Box::new);
                 return Err(Rejection { original, ..Reason::Malformed.with(cause) });
             }
         };
         let body = document.get_element(body)?;
-        let transactions = body.list_children("CdtTrfTxInf").take(MAX_TRANSFER_COUNT + 1).collect();
+        let transaction_name = if format == FileFormat::Pacs004 { "TxInf" } else { "CdtTrfTxInf" };
+        let transactions = body.list_children(transaction_name).take(MAX_TRANSFER_COUNT + 1).collect();
         let group_header = body.get_element("GrpHdr")?;
         Ok(Self { format, name, document, application_header, group_header, transactions, directory })
+    }
+
+    fn is_return(&self) -> bool {
+        self.format == FileFormat::Pacs004
+    }
+
+    fn read_identifiers(&self, transaction: Element) -> Result<OriginalTransaction, Rejection> {
+        if self.is_return() {
+            return self.read_return_identifiers(transaction);
+        }
+        Ok(OriginalTransaction {
+            instruction_id: transaction.find_text("PmtId/InstrId")?,
+            end_to_end_id: transaction.find_text("PmtId/EndToEndId")?,
+            transaction_id: transaction.find_text("PmtId/TxId")?,
+            uetr: transaction.find_text("PmtId/UETR")?.as_deref().map(parse_uetr).transpose()?,
+            ..OriginalTransaction::default()
+        })
+    }
+
+    fn read_return_identifiers(&self, transaction: Element) -> Result<OriginalTransaction, Rejection> {
+        // It comes first, since each further transaction would read the group header again.
+        if self.transactions.len() > 1 {
+            return Err(Reason::Malformed.with("the message has several TxInf; send one return in each"));
+        }
+        let original_uetr = parse_uetr(&transaction.get_text("OrgnlUETR")?)?;
+        let creditor = self.read_bank(transaction, &CREDITOR, &self.read_group_bank(&CREDITOR));
+        Ok(OriginalTransaction {
+            end_to_end_id: Some(original_uetr.format_return_reference()),
+            transaction_id: transaction.find_text("RtrId")?,
+            uetr: match creditor {
+                Ok(BankName::Bic(creditor)) => Some(original_uetr.derive_return(creditor)),
+                _ => None,
+            },
+            returned_uetr: Some(original_uetr),
+            ..OriginalTransaction::default()
+        })
     }
 
     fn read_agent(&self, agent: Element, reason: Reason) -> Result<BankName, Rejection> {
@@ -151,6 +182,9 @@ impl<'a> Message<'a> {
         if let Some(bank) = group_bank {
             return bank.clone();
         }
+        if self.is_return() {
+            return Err(Reason::Malformed.with(format!("it has no {}", role.instruction_agent)));
+        }
         let party = (self.format == FileFormat::Pacs009).then_some(&role.party);
         for name in role.agents.iter().chain(party) {
             if let Some(agent) = transaction.find_element(name)? {
@@ -178,8 +212,12 @@ impl<'a> Message<'a> {
     fn list_transfers(&self) -> impl Iterator<Item = Result<FileTransfer, Rejection>> {
         let group_bank = self.read_group_bank(&CREDITOR);
         self.transactions.iter().map(move |&transaction| {
-            let identifiers = read_identifiers(transaction)?;
-            let amount = transaction.get_element("IntrBkSttlmAmt")?;
+            let identifiers = self.read_identifiers(transaction)?;
+            let amount = transaction.get_element(if self.is_return() {
+                "RtrdIntrBkSttlmAmt"
+            } else {
+                "IntrBkSttlmAmt"
+            })?;
             let (currency, exponent) = self.directory.resolve_currency(amount.get_attribute("Ccy")?)?;
             Ok(FileTransfer {
                 creditor: self.read_bank(transaction, &CREDITOR, &group_bank)?,
@@ -227,7 +265,8 @@ impl<'a> Message<'a> {
             i128::from(transfer.amount) * 10i128.pow(SUM_EXPONENT.saturating_sub(exponent).into())
         };
         let sum: i128 = transfers.iter().map(scale_amount).sum();
-        for name in ["CtrlSum", "TtlIntrBkSttlmAmt"] {
+        let total_name = if self.is_return() { "TtlRtrdIntrBkSttlmAmt" } else { "TtlIntrBkSttlmAmt" };
+        for name in ["CtrlSum", total_name] {
             let Some(text) = self.group_header.find_text(name)? else { continue };
             if Decimal::parse(&text).and_then(|total| total.scale(SUM_EXPONENT)) != Some(sum.unsigned_abs()) {
                 return Err(Reason::WrongSum.with(format!(
@@ -237,13 +276,11 @@ impl<'a> Message<'a> {
                 )));
             }
         }
-        let Some(total) = self.group_header.find_element("TtlIntrBkSttlmAmt")? else { return Ok(()) };
+        let Some(total) = self.group_header.find_element(total_name)? else { return Ok(()) };
         let (currency, _) = self.directory.resolve_currency(total.get_attribute("Ccy")?)?;
         match transfers.iter().find(|transfer| transfer.currency != currency) {
-            Some(other) => Err(Reason::WrongSum.with(format!(
-                "TtlIntrBkSttlmAmt is in {currency}, but a transaction is in {}",
-                other.currency
-            ))),
+            Some(other) => Err(Reason::WrongSum
+                .with(format!("{total_name} is in {currency}, but a transaction is in {}", other.currency))),
             None => Ok(()),
         }
     }
@@ -318,7 +355,8 @@ impl<'a> Message<'a> {
         let debtor = self.read_debtor()?;
         let transfers = self.read_transfers()?;
         let totals = self.check_count().and_then(|()| self.check_totals(&transfers));
-        let (instructions, check) = Instructions::collect(self.document, self.application_header, options);
+        let (instructions, check) =
+            Instructions::collect(self.document, self.application_header, self.is_return(), options);
         let file = PaymentFile {
             format: self.format,
             batch_id,
@@ -354,8 +392,10 @@ pub(crate) fn parse_pacs(
     let tree = parse_xml(&text)?;
     let message = Message::new(&tree, directory)?;
     // These serve a rejection too, so an unreadable identifier is reported later, with its transfer.
-    let transactions =
-        message.transactions.iter().map(|&transaction| read_identifiers(transaction).unwrap_or_default());
+    let transactions = message
+        .transactions
+        .iter()
+        .map(|&transaction| message.read_identifiers(transaction).unwrap_or_default());
     let (transactions, stated_id) = (Vec::from_iter(transactions), message.group_header.get_text("MsgId")?);
     let own_id = message.find_own_id(&stated_id)?;
     let original = OriginalMessage {

@@ -42,6 +42,7 @@ pub enum FileFormat {
     Csv,
     Pacs008,
     Pacs009,
+    Pacs004,
 }
 
 /// The identifiers that a pacs.002 answer repeats.
@@ -65,6 +66,9 @@ pub struct OriginalTransaction {
     pub end_to_end_id: Option<String>,
     pub transaction_id: Option<String>,
     pub uetr: Option<Uetr>,
+    /// The `OrgnlUETR` of a return, whose own `uetr` derives from it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returned_uetr: Option<Uetr>,
     /// Set only for a report, by [`OriginalMessage::add_transfers`], or if it is readable in a refused message.
     #[serde(skip)]
     pub terms: Option<TransferTerms>,
@@ -130,7 +134,7 @@ pub struct PaymentFile {
     pub original: OriginalMessage,
 }
 
-/// Parses CSV, pacs.008 or pacs.009. It returns either every transfer or none.
+/// Parses CSV, pacs.008, pacs.009 or pacs.004. It returns either every transfer or none.
 pub fn parse_payment_file(
     bytes: &[u8],
     options: &ParseOptions,

@@ -51,6 +51,9 @@ pub enum Reason {
     InconsistentTimes,
     /// The file is too large to be delivered, or has several creditors.
     Undeliverable,
+    /// The history has no recent credit that the return can pay back.
+    OriginalNotFound,
+    AmountExceedsOriginal,
     /// The message of the rejection states the cause.
     Other,
 }
@@ -77,6 +80,8 @@ impl Reason {
             Self::WrongSum => "AM10",
             Self::UnknownAccount => "AC01",
             Self::DebtorFrozen | Self::MemberSuspended => "AC06",
+            Self::OriginalNotFound => "AG09",
+            Self::AmountExceedsOriginal => "AM09",
             Self::Expired => "TM01",
             Self::InconsistentTimes => "DT01",
             Self::FutureSettlementDate => "DT04",

@@ -168,7 +168,7 @@ fn write_transaction(xml: &mut XmlWriter, transaction: &OriginalTransaction, sta
     xml.write_identifier("OrgnlInstrId", transaction.instruction_id.as_deref());
     xml.write_identifier("OrgnlEndToEndId", transaction.end_to_end_id.as_deref());
     xml.write_identifier("OrgnlTxId", transaction.transaction_id.as_deref());
-    xml.write_uetr("OrgnlUETR", transaction.uetr);
+    xml.write_uetr("OrgnlUETR", transaction.returned_uetr.or(transaction.uetr));
     xml.write_text("TxSts", status.get_iso_code());
     write_status_details(xml, status);
     if let &PaymentStatus::Settled { position, transfer_index, time_ms } = status {

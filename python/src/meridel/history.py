@@ -17,7 +17,7 @@ from typing import TypeVar
 from . import merkle
 from .client import Client, skip_nodes
 from .codec import decode, report_malformed
-from .errors import require
+from .errors import InvalidDataError, require
 from .formats import BatchEntry, BatchResult, Entry, Executed, Outcome, Transfer
 from .index_files import POSITION_BYTES, DamagedSegmentError, IndexSnapshot, encode_position, open_snapshot
 from .movements import Movement, list_movements
@@ -29,6 +29,8 @@ _UETRS, _REFERENCES, _BATCH_IDS, _MOVEMENTS, _TIMES = (bytes([table]) for table 
 _KEY_HASH_BYTES = 7
 _ORDINAL_BYTES = 4
 _MAX_PAGE_ENTRY_COUNT = 100
+_RETURN_PERIOD_DAYS = 90
+_DAY_MS = 86_400_000
 _NODE_SWITCH_SECONDS = 1.0
 _MAX_LEDGER_LEAD_MS = 60_000
 _MAX_PAGE_TRANSFER_COUNT = 10_000
@@ -258,6 +260,37 @@ class History:
             return LookupPage(tuple(transfers), None, view.is_fresh)
 
         return self._run_query(read_page, allow_stale)
+
+    def build_return(self, original_uetr: uuid.UUID, creditor: str, currency: str, amount: int) -> Transfer:
+        """Returns the transfer that pays `amount` of a credit back to `creditor`. A retry must reuse it.
+
+        It raises InvalidDataError with the code `original_not_found` or `amount_exceeds_original`. After
+        another return of that credit, the code is `duplicate_transfer` or `repeated_identifier`.
+        """
+        bank, uetr = self.client.bank, uuid.uuid5(original_uetr, f"return/{creditor}")
+        start_ms = self.client.read_state().certificate.header.ledger.time_ms - _RETURN_PERIOD_DAYS * _DAY_MS
+        for earlier in self._list_settled(uetr, bank, start_ms):
+            is_same = (earlier.transfer.currency, earlier.transfer.amount) == (currency, amount)
+            code = "duplicate_transfer" if is_same else "repeated_identifier"
+            raise InvalidDataError(code, f"UETR {original_uetr} was returned at position {earlier.position}")
+        transfers = (match.transfer for match in self._list_settled(original_uetr, creditor, start_ms))
+        amounts = [
+            other.amount for other in transfers if (other.creditor, other.currency) == (bank, currency)
+        ]
+        cause = f"no {currency} transfer with UETR {original_uetr} has settled from {creditor} to {bank}"
+        require(amounts, "original_not_found", f"{cause} in the last {_RETURN_PERIOD_DAYS} days")
+        cause = f"amount is {amount}, and that of the original is {max(amounts)}"
+        require(amount <= max(amounts), "amount_exceeds_original", cause)
+        return Transfer(creditor, currency, amount, f"RTN/{original_uetr}", uetr)
+
+    def _list_settled(self, uetr: uuid.UUID, debtor: str, start_ms: int) -> Iterator[TransferMatch]:
+        cursor: int | None = 0
+        while cursor is not None:
+            page = self.find_transfers(uetr=uetr, cursor=cursor)
+            for match in page.transfers:
+                if (match.debtor, match.outcome) == (debtor, Outcome.SETTLED) and match.time_ms >= start_ms:
+                    yield match
+            cursor = page.next_cursor
 
     def read_feed(
         self, cursor: int = 0, *, limit: int = 10_000, credits_only: bool = False, allow_stale: bool = False

@@ -17,6 +17,7 @@ pub struct EntryCounts {
     pub batch_count: u64,
     pub transfer_count: u64,
     pub message_count: u64,
+    pub return_count: u64,
     pub proof_count: u64,
     pub motion_count: u64,
 }
@@ -143,6 +144,10 @@ impl Replay {
         match &entry.body {
             EntryBody::Batch { batch, .. } => {
                 self.counts.batch_count += 1;
+                let returns = entry
+                    .list_settled_transfers(0)
+                    .filter_map(|settled| settled.transfer.find_returned_uetr());
+                self.counts.return_count += returns.count() as u64;
                 self.counts.message_count += u64::from(batch.message.is_some());
                 self.counts.transfer_count += batch.transfers.len() as u64;
             }

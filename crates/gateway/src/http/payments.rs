@@ -74,10 +74,10 @@ pub(super) async fn submit_payment(
     message.payment = message.payment.with_similar_allowed(query.allow_similar);
     message.payment.priority = query.priority.unwrap_or(message.payment.priority);
     message.payment.delivery = query.deliver.then_some(Delivery::StoredRequest);
-    if query.deliver
-        && let Err(rejection) = message.payment.check_deliverable(request.body.len())
-    {
-        let answer = gateway.driver.refuse_new_payment(&message, rejection, &*gateway.submitter).await;
+    let check_return = |original_uetr, transfer| gateway.history.check_return(original_uetr, transfer);
+    let screening =
+        gateway.driver.screen_message(&message, request.body.len(), check_return, &*gateway.submitter);
+    if let Some(answer) = screening.await.transpose() {
         return Ok(report_rejection(&gateway, &token, answer)?.to_response(format));
     }
     let mut tracked = match admit_message(&gateway, &token, message, &request).await? {

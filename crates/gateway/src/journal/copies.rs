@@ -9,7 +9,7 @@ use super::{
     Journal,
     checks::{Verdict, convert_classification},
     history::record_entries,
-    known::KnownReader,
+    known::{IdClaim, KnownReader},
     records::Records,
     restore::is_suspended,
     retention::is_older_than_index,
@@ -25,6 +25,18 @@ impl Journal {
     /// Returns the position of a copy in the index, and its number of rejected transfers.
     pub(crate) async fn find_ordered_copy(&self, message: Identity) -> Result<Option<(u64, usize)>, Error> {
         let find = move |records: Records| KnownReader::new(records, None).find_ordered_copy(&message);
+        self.database.run_operation(find).await
+    }
+
+    /// Whether `message` is a retry of a pending payment of the gateway, or of an indexed one.
+    pub(crate) async fn has_copy(&self, message: Identity) -> Result<bool, Error> {
+        let find = move |records: Records| {
+            let mut reader = KnownReader::new(records, None);
+            let is_pending =
+                |copy: &IdClaim| matches!(copy.status, Some(Status::Open { sequence: Some(_), .. }));
+            Ok(reader.list_open_copies(&message)?.iter().any(is_pending)
+                || reader.find_ordered_copy(&message)?.is_some())
+        };
         self.database.run_operation(find).await
     }
 

@@ -27,6 +27,7 @@ mod proxy;
 mod readings;
 mod requests;
 mod retention;
+mod returns;
 mod rollbacks;
 mod similar_payments;
 mod times;

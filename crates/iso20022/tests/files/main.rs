@@ -12,6 +12,7 @@ mod instructions;
 mod large_inputs;
 mod market_messages;
 mod pacs_files;
+mod returns;
 mod settlement_windows;
 mod statements;
 mod status_reports;

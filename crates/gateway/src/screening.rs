@@ -1,0 +1,79 @@
+//! The checks that only a new payment must pass: the limits of a delivered file, and the original of a return.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use meridel_client::check_deliverable;
+use meridel_iso20022::{Rejection, StatusReport};
+use meridel_types::{Transfer, Uetr};
+
+use crate::{
+    cancellation::RecordSender,
+    driver::{Driver, PendingCopyError},
+    journal::Verdict,
+    message::Message,
+    result::{PaymentResult, Refusal},
+};
+
+impl Driver {
+    /// Returns the answer to `message`, or `None` if it goes on to the journal. `file_length` is that of its
+    /// bytes, and `check_return` calls [`meridel_index::HistoryIndex::check_return`].
+    pub async fn screen_message<F: Future<Output = Result<Result<(), Rejection>>>>(
+        &self,
+        message: &Message,
+        file_length: usize,
+        check_return: impl FnOnce(Uetr, Transfer) -> F,
+        sender: &impl RecordSender,
+    ) -> Result<Option<(PaymentResult, StatusReport)>> {
+        let (payment, transfers) = (&message.payment, &message.payment.batch.transfers);
+        let mut check = match payment.delivery {
+            Some(_) => check_deliverable(transfers.iter().map(|transfer| transfer.creditor), file_length),
+            None => Ok(()),
+        };
+        if let Some(original_uetr) =
+            payment.original.transactions.first().and_then(|first| first.returned_uetr)
+            && check.is_ok()
+            && !self
+                .journal
+                .has_copy(self.journal.assign_batch_id(payment.clone()).await?.compute_identity())
+                .await?
+        {
+            check = check_return(original_uetr, transfers[0].clone())
+                .await
+                .context("cannot search the history for the original of the return")?;
+        }
+        match check {
+            Ok(()) => Ok(None),
+            // Boxed, to keep the future of the usual call small.
+            Err(rejection) => Box::pin(self.refuse_new_payment(message, rejection, sender)).await.map(Some),
+        }
+    }
+
+    /// Returns the answer to a valid message that must not become a new payment, for the cause `rejection`.
+    /// A retry gets the answer of its first copy.
+    async fn refuse_new_payment(
+        &self,
+        message: &Message,
+        rejection: Rejection,
+        sender: &impl RecordSender,
+    ) -> Result<(PaymentResult, StatusReport)> {
+        let ledger = self.scan_history().await?.0.ledger;
+        let time_ms = Some(ledger.time_ms);
+        let payment = Arc::new(self.identify_payment(message, time_ms).await?.0);
+        self.record_refusal(&payment, false, ledger.time_ms, sender).await?;
+        if self.journal.has_open_copy(payment.compute_identity(), time_ms).await? {
+            bail!(PendingCopyError { original: self.describe_payment(&payment), rejection });
+        }
+        let entries = self.journal.search_date_window(&payment, ledger).await?;
+        let result = match self.journal.find_earlier_use(payment.compute_identity(), time_ms, entries).await?
+        {
+            Some(Verdict::Retry { position }) => {
+                PaymentResult::Ordered(self.client.get_committed_receipt(position).await?)
+            }
+            Some(Verdict::Refuse(known)) => PaymentResult::Refused(known.add_cause(&rejection)),
+            _ => PaymentResult::Refused(Refusal::from_rejection(rejection)),
+        };
+        let report = self.build_report(&payment, &result).await?;
+        Ok((result, report))
+    }
+}
