@@ -323,6 +323,26 @@ tests:
               summary: "The node lacks entries, and no peer supplies them."
   - interval: 1m
     input_series:
+      - { series: 'meridel_filter_bytes{instance="steady"}', values: 690x20 }
+      - { series: 'meridel_filter_bytes{instance="full"}', values: 710x20 }
+      - { series: 'meridel_filter_bytes{instance="growing"}', values: 300+1x20 }
+      - { series: 'meridel_filter_bytes{instance="starting"}', values: 0+1x20 }
+      - { series: 'meridel_filter_limit_bytes{instance="steady"}', values: 1000x20 }
+      - { series: 'meridel_filter_limit_bytes{instance="full"}', values: 1000x20 }
+      - { series: 'meridel_filter_limit_bytes{instance="growing"}', values: 1000x20 }
+      - { series: 'meridel_filter_limit_bytes{instance="starting"}', values: 1000x20 }
+    alert_rule_test:
+      - alertname: MeridelFilterMemoryLow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: full }
+            exp_annotations:
+              summary: "The duplicate table's filters will soon exceed filter_memory_bytes, and payments then slow down."
+          - exp_labels: { severity: warning, instance: growing }
+            exp_annotations:
+              summary: "The duplicate table's filters will soon exceed filter_memory_bytes, and payments then slow down."
+  - interval: 1m
+    input_series:
       - { series: 'meridel_disk_free_bytes{directory="data"}', values: 11e9x9 10e9x9 2e9x9 }
     alert_rule_test:
       - { alertname: MeridelDiskSpaceLow, eval_time: 9m }

@@ -153,6 +153,15 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The batches of {{ $labels.member }} are refused until 00:00 UTC, or until a motion raises its allowance."
+      - alert: MeridelFilterMemoryLow
+        expr: >
+          meridel_filter_bytes > 0.7 * meridel_filter_limit_bytes
+          or (meridel_filter_bytes > 0.25 * meridel_filter_limit_bytes
+            and predict_linear(meridel_filter_bytes[1h], 24 * 3600) > meridel_filter_limit_bytes)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The duplicate table's filters will soon exceed filter_memory_bytes, and payments then slow down."
       - alert: MeridelDiskSpaceLow
         expr: meridel_disk_free_bytes < 10 * 2^30 >= 2 * 2^30
         for: 5m

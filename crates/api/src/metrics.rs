@@ -268,6 +268,8 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
             "Entries that the node has yet to fetch, plus its damaged pages",
             status.missing_entry_count,
         ),
+        ("filter_bytes", "The memory that the duplicate table's filters need", status.local.filter_bytes.0),
+        ("filter_limit_bytes", "The most memory that those filters get", status.local.filter_bytes.1),
         ("full_copies", "Connected voters that report the whole history", status.full_copy_count.into()),
         ("mempool_items", "Items that wait to be ordered", status.mempool_count),
         ("mempool_bytes", "The size of the items that wait to be ordered", status.mempool_bytes),

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, Mutex, OnceLock, PoisonError,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     thread,
     time::{Duration, Instant},
@@ -15,6 +15,7 @@ use crate::{
     error::{Error, Result},
     file_system::Directory,
     recovery::write_damage_marker,
+    table::MergePace,
 };
 
 /// Appends block while this much waits for the disk, so that a stalled disk cannot exhaust memory.
@@ -22,7 +23,17 @@ const MAX_BACKLOG_BYTES: usize = 128 << 20;
 
 pub type SyncCallback = Box<dyn Fn(Result<SyncId, StoreError>) + Send + Sync>;
 
+/// What the duplicate table takes of the device and of the memory.
+#[derive(Default)]
+pub struct TableLoad {
+    pub merge_pace: MergePace,
+    /// What the filters of all runs need, and the most that they get.
+    pub filter_bytes: AtomicU64,
+    pub filter_limit_bytes: AtomicU64,
+}
+
 pub struct Health {
+    pub table_load: Arc<TableLoad>,
     root: Directory,
     on_synced: SyncCallback,
     failure: OnceLock<StoreError>,
@@ -33,6 +44,7 @@ pub struct Health {
 impl Health {
     pub fn new(root: Directory, on_synced: SyncCallback) -> Arc<Self> {
         Arc::new(Self {
+            table_load: Arc::default(),
             root,
             on_synced,
             failure: OnceLock::new(),
@@ -95,8 +107,12 @@ impl Health {
         Ok(())
     }
 
+    /// `None` ends the write in progress.
     pub fn set_log_write_start(&self, start_time: Option<Instant>) {
-        *self.log_write_start.lock().unwrap_or_else(PoisonError::into_inner) = start_time;
+        let mut slot = self.log_write_start.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(earlier_time) = std::mem::replace(&mut *slot, start_time) {
+            self.table_load.merge_pace.record_sync(earlier_time.elapsed(), Instant::now());
+        }
     }
 
     /// Returns the age of the log's write in progress, or zero.

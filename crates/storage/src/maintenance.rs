@@ -60,6 +60,7 @@ pub struct Maintenance {
 
 impl Maintenance {
     pub fn run(&mut self) -> Result<()> {
+        self.table.attach_load(self.health.table_load.clone());
         while let Ok(job) = self.jobs.recv()
             && self.health.check().is_ok()
         {

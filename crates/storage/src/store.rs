@@ -4,7 +4,7 @@ use std::{
     cell::Cell,
     ops::Range,
     path::Path,
-    sync::{Arc, Weak, mpsc},
+    sync::{Arc, Weak, atomic::Ordering, mpsc},
     time::{Duration, Instant},
 };
 
@@ -559,6 +559,11 @@ impl TableReader for DiskStore {
 impl DuplicateTable for DiskStore {
     fn get_key_hasher(&self) -> Option<TableKeyHasher> {
         Some(self.table.get_hasher())
+    }
+
+    fn get_filter_bytes(&self) -> (u64, u64) {
+        let load = &self.health.table_load;
+        [&load.filter_bytes, &load.filter_limit_bytes].map(|bytes| bytes.load(Ordering::Relaxed)).into()
     }
 
     fn complete_table(&mut self) -> Result<(), StoreError> {

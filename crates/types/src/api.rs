@@ -198,6 +198,8 @@ define_formats! {
         /// The wall clock of each connected voter, this node included, minus one common reference clock.
         pub clock_offsets_ms: BTreeMap<BankId, i128>,
         pub latencies: BTreeMap<LatencyStage, LatencyHistogram>,
+        /// The memory that the duplicate table's filters need, and the most that they get.
+        pub filter_bytes: (u64, u64),
     }
 
     #[derive(Copy, std::hash::Hash, PartialOrd, Ord)]

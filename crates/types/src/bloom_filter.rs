@@ -14,14 +14,17 @@ impl BloomFilter {
         Self((0..=capacity / HASHES_PER_WORD).map(|_| AtomicU64::new(0)).collect())
     }
 
-    /// Returns the word, which ascends with `hash`, and the four bits in it.
+    /// Returns the index of the word, which ascends with `hash`, and the four bits in it.
+    #[inline]
+    pub fn compute_address(hash: u64, word_count: usize) -> (usize, u64) {
+        let index = (u128::from(hash) * word_count as u128) >> 64;
+        (index as usize, [12, 18, 24, 30].iter().fold(0, |bits, shift| bits | 1 << (hash >> shift & 63)))
+    }
+
     #[inline]
     fn locate_bits(&self, hash: u64) -> (&AtomicU64, u64) {
-        let index = (u128::from(hash) * self.0.len() as u128) >> 64;
-        (
-            &self.0[index as usize],
-            [12, 18, 24, 30].iter().fold(0, |bits, shift| bits | 1 << (hash >> shift & 63)),
-        )
+        let (index, bits) = Self::compute_address(hash, self.0.len());
+        (&self.0[index], bits)
     }
 
     #[inline]

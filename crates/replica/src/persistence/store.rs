@@ -224,6 +224,11 @@ pub trait DuplicateTable: TableReader {
         None
     }
 
+    /// Returns the memory that the table's filters need, and the most that they get.
+    fn get_filter_bytes(&self) -> (u64, u64) {
+        (0, 0)
+    }
+
     /// Rebuilds a damaged duplicate table, if a damaged page kept the opening from that. Until this succeeds, it
     /// and all that needs the table fail with [`StoreError::Missing`]. The result is durable with the next checkpoint.
     fn complete_table(&mut self) -> Result<(), StoreError> {

@@ -96,6 +96,7 @@ impl<S: Store> Replica<S> {
             local: LocalStatus {
                 clock_offsets_ms: self.list_clock_offsets_ms(),
                 latencies: self.latency.get_histograms().clone(),
+                filter_bytes: self.store.get_filter_bytes(),
                 read_marker_count: self.inline_work.count_markers() as u64,
                 restricted_members: ledger.list_restricted_members(),
                 is_minute_allowance_used: ledger

@@ -15,6 +15,14 @@ use crate::{
 
 /// Half the target of the lanes, so that bulk yields to them.
 const TARGET_QUEUE_US: u64 = 6_000;
+/// From this rate of the ledger on, busy threads alone cause that delay, so the target is just below the lanes' own.
+const HEAVY_BYTES_PER_S: u64 = 16_000_000;
+const HEAVY_TARGET_QUEUE_US: u64 = 12_000;
+/// Then all servers together send at least this many times the ledger's rate, whatever the delay, so that a catch-up ends.
+/// No server owes more than one part in `MAX_SHARE_DIVISOR` of that rate.
+const CATCH_UP_FACTOR: u64 = 3;
+const MAX_SHARE_DIVISOR: u64 = 4;
+const TRAFFIC_INTERVAL_US: u64 = 250_000;
 /// The median is about this old when it is read.
 const MIN_FEEDBACK_US: u64 = 20_000;
 const MIN_BYTES_PER_S: u64 = 200_000;
@@ -38,16 +46,41 @@ pub(crate) struct Bulk {
     withheld: BTreeMap<BankId, Withheld>,
     bytes_per_s: Window,
     next_send_us: u64,
+    /// The ledger's rate in the last interval, and this node's least share of a catch-up.
+    ledger_bytes_per_s: u64,
+    share_bytes_per_s: u64,
+    /// The committed bytes at the start of the current interval, and its time.
+    traffic_sample: (u64, u64),
 }
 
 impl Default for Bulk {
     fn default() -> Self {
         let bytes_per_s = Window::new(MIN_BYTES_PER_S, INITIAL_BYTES_PER_S, MAX_BYTES_PER_S);
-        Self { queue: FairQueue::default(), withheld: BTreeMap::new(), bytes_per_s, next_send_us: 0 }
+        Self {
+            queue: FairQueue::default(),
+            withheld: BTreeMap::new(),
+            bytes_per_s,
+            next_send_us: 0,
+            ledger_bytes_per_s: 0,
+            share_bytes_per_s: 0,
+            traffic_sample: (0, 0),
+        }
     }
 }
 
 impl Bulk {
+    /// `committed_bytes` never decreases. `server_count` is the number of other voters.
+    pub fn record_traffic(&mut self, committed_bytes: u64, server_count: u64, now_us: u64) {
+        let (earlier_bytes, earlier_us) = self.traffic_sample;
+        if now_us >= earlier_us + TRAFFIC_INTERVAL_US {
+            self.ledger_bytes_per_s =
+                (committed_bytes - earlier_bytes) * 1_000 / ((now_us - earlier_us) / 1_000);
+            let divisor = server_count.max(CATCH_UP_FACTOR * MAX_SHARE_DIVISOR);
+            self.share_bytes_per_s = CATCH_UP_FACTOR * self.ledger_bytes_per_s / divisor;
+            self.traffic_sample = (committed_bytes, now_us);
+        }
+    }
+
     pub fn has_queued(&self, bank: BankId) -> bool {
         self.queue.find_first(bank).is_some() || self.withheld.contains_key(&bank)
     }
@@ -107,13 +140,16 @@ impl Bulk {
             return None;
         }
         let feedback_us = timing.round_trip_us.max(MIN_FEEDBACK_US);
-        self.bytes_per_s.adjust(now_us, feedback_us, timing.outbound_queue_us, TARGET_QUEUE_US);
+        let is_heavy = self.ledger_bytes_per_s >= HEAVY_BYTES_PER_S;
+        let target_us = if is_heavy { HEAVY_TARGET_QUEUE_US } else { TARGET_QUEUE_US };
+        self.bytes_per_s.adjust(now_us, feedback_us, timing.outbound_queue_us, target_us);
         if now_us < self.next_send_us {
             self.bytes_per_s.mark_limiting();
             return None;
         }
         let (recipient, message) = self.queue.pop_next()?;
-        let duration_us = message.compute_encoded_length() as u64 * 1_000_000 / self.bytes_per_s.get_size();
+        let bytes_per_s = self.bytes_per_s.get_size() + if is_heavy { self.share_bytes_per_s } else { 0 };
+        let duration_us = message.compute_encoded_length() as u64 * 1_000_000 / bytes_per_s;
         self.next_send_us = self.next_send_us.max(now_us.saturating_sub(BURST_US)) + duration_us;
         Some((recipient, message))
     }

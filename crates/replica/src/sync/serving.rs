@@ -131,7 +131,8 @@ impl<S: Store> Replica<S> {
 
     /// Returns when it must run again.
     pub(crate) fn serve_next_sync_request(&mut self) -> Fallible<Option<u64>> {
-        let now_us = self.now.monotonic_us;
+        let (now_us, server_count) = (self.now.monotonic_us, self.epoch.other_voters.len().max(1) as u64);
+        self.bulk.record_traffic(self.peers.committed_bytes, server_count, now_us);
         if self.serving.requests.is_empty() || now_us < self.serving.next_response_us {
             return Ok((!self.serving.requests.is_empty()).then_some(self.serving.next_response_us));
         }
@@ -157,7 +158,6 @@ impl<S: Store> Replica<S> {
             }
         };
         let byte_count = message.compute_encoded_length() as u64;
-        let server_count = self.epoch.other_voters.len().max(1) as u64;
         let pause_us =
             PAUSE_PER_RESPONSE_US + byte_count / MIN_BYTES_PER_US.max(TOTAL_BYTES_PER_US / server_count);
         self.serving.start_tag = self.serving.get_start_tag(flow);

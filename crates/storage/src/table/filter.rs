@@ -89,6 +89,13 @@ impl Bucket {
     }
 }
 
+/// Returns zeroed memory. Without huge pages nearly every probe would miss the TLB too.
+pub fn allocate_huge_pages(byte_count: u64) -> io::Result<MmapMut> {
+    let memory = MmapMut::map_anon(byte_count as usize)?;
+    let _ = memory.advise(Advice::HugePage);
+    Ok(memory)
+}
+
 /// The encoded buckets, and then a fingerprint for each record.
 pub struct Filter {
     memory: MmapMut,
@@ -100,10 +107,8 @@ impl Filter {
         bucket_count * BUCKET_BYTES as u64 + record_count * size_of::<Fingerprint>() as u64
     }
 
-    /// Asks for huge pages, without which nearly every probe would miss the TLB too.
     pub fn allocate(bucket_count: u64, record_count: u64) -> io::Result<Self> {
-        let memory = MmapMut::map_anon(Self::compute_byte_count(bucket_count, record_count) as usize)?;
-        let _ = memory.advise(Advice::HugePage);
+        let memory = allocate_huge_pages(Self::compute_byte_count(bucket_count, record_count))?;
         Ok(Self { memory, bucket_count: bucket_count as usize })
     }
 

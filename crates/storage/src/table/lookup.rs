@@ -5,7 +5,6 @@ use std::{hint::black_box, sync::Arc};
 use super::{
     Key,
     filter::{Address, Bucket, Filter, get_fingerprint},
-    group::get_summary_hash,
     run::Run,
 };
 use crate::{error::Result, health::Worker};
@@ -118,14 +117,7 @@ pub fn apply_filters(runs: &[&IndexedRun], keys: &[Key], mut visit: impl FnMut(u
             continue;
         };
         if last_summary.replace(Arc::as_ptr(summary)) != Some(Arc::as_ptr(summary)) {
-            passed_indexes.clear();
-            for (start, keys) in split_passes(keys) {
-                let hashes = keys.iter().map(|key| get_summary_hash(*key));
-                summary.load_words(hashes.clone());
-                passed_indexes.extend(
-                    (start..).zip(hashes).filter(|pair| summary.may_contain(pair.1)).map(|pair| pair.0),
-                );
-            }
+            passed_indexes = summary.select_keys(keys);
             passed_keys = Vec::from_iter(passed_indexes.iter().map(|index| keys[*index]));
         }
         if !passed_keys.is_empty() {

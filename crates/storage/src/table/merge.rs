@@ -1,26 +1,18 @@
 //! Merging runs, which keeps their number logarithmic and deletes dead records.
 
-use std::{
-    hint::select_unpredictable,
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::{hint::select_unpredictable, ops::Range, sync::Arc};
 
 use super::{
     Key,
     run::{Kind, Run, RunBuilder, get_end_day, get_key},
 };
-use crate::error::{Error, Result};
+use crate::error::Result;
 
 /// A merge of more than this many records covers at most a third of those of its kind, which bounds
 /// the disk space and the filter memory that it needs besides.
 pub const MAX_SMALL_MERGE_RECORDS: u64 = 1 << 24;
-/// A merge pauses for a millisecond after this many bytes, which caps its writes at 190 MB/s and
-/// leaves the device to the log.
-const BYTES_PER_PAUSE: usize = 180_000;
+/// A merge asks for its pause after this many bytes.
+const BYTES_PER_PAUSE: usize = 256 << 10;
 
 /// Returns the index from which to merge runs of these sizes, the oldest first: that of the oldest
 /// run that is no larger than all newer ones together.
@@ -94,19 +86,27 @@ impl Tournament {
     }
 }
 
-/// Writes the newest record of each key in `runs`, the oldest first, if it is live on `day`.
-pub fn merge_runs(runs: &[Arc<Run>], output: RunBuilder, day: u32, is_stopping: &AtomicBool) -> Result<Run> {
-    match runs[0].info.kind {
-        Kind::Batch => merge_records::<{ Kind::Batch.get_record_bytes() }>(runs, output, day, is_stopping),
-        Kind::Uetr => merge_records::<{ Kind::Uetr.get_record_bytes() }>(runs, output, day, is_stopping),
-    }
+/// Writes the newest record of each key in `runs`, the oldest first, if it is live on `day`. It calls `pause` with the
+/// bytes that it has merged since the last call, and ends if that fails.
+pub fn merge_runs(
+    runs: &[Arc<Run>],
+    output: RunBuilder,
+    day: u32,
+    pause: impl FnMut(usize) -> Result<()>,
+) -> Result<Run> {
+    let mut merged = match runs[0].info.kind {
+        Kind::Batch => merge_records::<{ Kind::Batch.get_record_bytes() }>(runs, output, day, pause),
+        Kind::Uetr => merge_records::<{ Kind::Uetr.get_record_bytes() }>(runs, output, day, pause),
+    }?;
+    merged.summary = runs[0].summary.clone().filter(|_| runs.iter().all(|run| run.has_summary_of(&runs[0])));
+    Ok(merged)
 }
 
 fn merge_records<const RECORD_BYTES: usize>(
     runs: &[Arc<Run>],
     mut output: RunBuilder,
     day: u32,
-    is_stopping: &AtomicBool,
+    mut pause: impl FnMut(usize) -> Result<()>,
 ) -> Result<Run> {
     let (mut tournament, mut cursors, mut least) = (Tournament::new(runs.len()), Vec::new(), (0, 0));
     // Of equal keys, the least has the lowest index, and so is in the newest run.
@@ -124,11 +124,7 @@ fn merge_records<const RECORD_BYTES: usize>(
         least = tournament.set_key(index, cursors[index].advance(RECORD_BYTES)?);
         byte_count += RECORD_BYTES;
         if byte_count >= BYTES_PER_PAUSE {
-            if is_stopping.load(Ordering::Relaxed) {
-                return Err(Error::Failed("the store is closing".into()));
-            }
-            std::thread::sleep(std::time::Duration::from_millis(1));
-            byte_count = 0;
+            pause(std::mem::take(&mut byte_count))?;
         }
     }
     output.finish()

@@ -4,12 +4,13 @@
 //! a dead record never exposes a live one, and no tombstone is needed.
 
 mod filter;
-mod group;
 mod lookup;
 mod memtable;
 mod merge;
+mod pace;
 mod run;
 mod shared;
+mod summary;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -23,6 +24,7 @@ use meridel_types::{
     BatchKey, BatchRecord, BatchResult, DAY_MS, DUPLICATE_WINDOW_MS, EntryBody, ExecutedEntry,
     TableKey as Key, TableKeyHasher, compute_uetr_end_day, derive_index_updates,
 };
+pub use pace::MergePace;
 use run::{Kind, get_end_day};
 pub use run::{Run, RunBuilder, RunInfo};
 pub use shared::SharedTable;

@@ -6,11 +6,11 @@
 use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::BloomFilter;
 
 use super::{
     Key,
     filter::{Address, BUCKET_BYTES, Bucket, Filter, Fingerprint, RECORDS_PER_BUCKET, get_fingerprint},
+    summary::Summary,
 };
 use crate::{
     checksum::{CHECKSUM_BYTES, get_array, seal_block, verify_block},
@@ -115,8 +115,8 @@ impl RunInfo {
 
 pub struct Run {
     pub info: RunInfo,
-    /// The filter that the run shares with the others of its group.
-    pub summary: Option<Arc<BloomFilter>>,
+    /// The filter that the run shares with others.
+    pub summary: Option<Arc<Summary>>,
     file: File,
 }
 
@@ -151,8 +151,8 @@ impl Run {
             .ok_or_else(|| self.build_damage(&format!("a wrong checksum in the block at offset {offset}")))
     }
 
-    pub fn has_summary(&self, summary: &Arc<BloomFilter>) -> bool {
-        self.summary.as_ref().is_some_and(|own| Arc::ptr_eq(own, summary))
+    pub fn has_summary_of(&self, other: &Self) -> bool {
+        self.summary.as_ref().zip(other.summary.as_ref()).is_some_and(|(own, other)| Arc::ptr_eq(own, other))
     }
 
     /// Returns the ranges of buckets for reading the run in order.

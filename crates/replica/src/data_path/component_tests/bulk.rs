@@ -38,6 +38,28 @@ fn the_pace_follows_the_queue_to_the_voters_and_never_stops() {
 }
 
 #[test]
+fn under_heavy_load_the_servers_together_outrun_the_ledger_whatever_the_queue() {
+    // The ledger's rate, the number of servers, the queue, and the expected bytes in the 200 ms after 800 ms.
+    for (ledger_bytes_per_s, server_count, queue_us, expected) in [
+        (90_000_000, 30, 50_000, 1_800_000..1_900_000),
+        (90_000_000, 3, 50_000, 4_500_000..4_600_000),
+        (16_000_000, 30, 8_000, 3_000_000..20_000_000),
+        (15_000_000, 30, 8_000, 16_000..600_000),
+    ] {
+        let mut bulk = Bulk::default();
+        bulk.record_traffic(ledger_bytes_per_s, server_count, 1_000_000);
+        (1..4).for_each(|recipient| enqueue_bytes(&mut bulk, recipient, 15 << 20));
+        take_messages(&mut bulk, 1_000..1_800, queue_us);
+        let byte_count: usize =
+            take_messages(&mut bulk, 1_800..2_000, queue_us).iter().map(|(_, length)| length).sum();
+        assert!(
+            expected.contains(&byte_count),
+            "{byte_count} bytes at {ledger_bytes_per_s} with {server_count}"
+        );
+    }
+}
+
+#[test]
 fn a_short_response_does_not_wait_for_a_long_one() {
     let mut bulk = Bulk::default();
     enqueue_bytes(&mut bulk, 1, 8 << 20);
