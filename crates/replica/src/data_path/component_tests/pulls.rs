@@ -193,9 +193,9 @@ fn a_requester_beyond_its_allowance_is_refused_until_time_has_passed() {
 }
 
 #[test]
-fn skipped_batches_count_against_the_16_mib_of_kept_blocks() {
+fn skipped_batches_count_against_the_32_mib_of_kept_blocks() {
     let (mut pulls, mut content) = (Pulls::new(QUORUMS), build_content(2, 1));
-    content.range.length = 2 << 20;
+    content.range.length = 4 << 20;
     for height in 1..=9 {
         pulls.keep_block((height, Hash::ZERO), Arc::new(build_proposal()), vec![content.clone()], 0);
     }
