@@ -38,11 +38,6 @@ impl BloomFilter {
         let (word, bits) = self.locate_bits(hash);
         word.load(Relaxed) & bits == bits
     }
-
-    /// Loads the words of `hashes` in a loop so tight that many cache misses are in flight at once.
-    pub fn load_words(&self, hashes: impl Iterator<Item = u64>) {
-        std::hint::black_box(hashes.fold(0, |sum, hash| sum ^ self.locate_bits(hash).0.load(Relaxed)));
-    }
 }
 
 impl Default for BloomFilter {

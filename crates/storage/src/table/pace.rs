@@ -83,8 +83,8 @@ mod tests {
     #[test]
     fn the_rate_follows_the_syncs_and_the_backlog() {
         // The counts and durations of the syncs, the waiting groups, the time since the last sync, and the expected MB/s.
-        let cases: [(&[(usize, u64)], u32, u64, u64); 9] = [
-            (&[(100, 3)], 0, 0, 240),
+        let cases = [
+            (&[(100, 3)][..], 0, 0, 240),
             (&[(100, 3), (1, 8)], 0, 0, 240),
             (&[(100, 3), (1, 9)], 0, 0, 168),
             (&[(100, 3), (1, 9), (20, 3)], 0, 0, 178),

@@ -27,17 +27,26 @@ fn locate_bits(key: Key, word_count: usize) -> (usize, u64) {
     BloomFilter::compute_address((key >> 64) as u64, word_count)
 }
 
+/// Loads the words of `keys` in a loop so tight that many cache misses are in flight at once.
+fn load_words(words: &[[u8; WORD_BYTES]], keys: &[Key]) {
+    std::hint::black_box(keys.iter().fold(0, |sum, key| sum ^ words[locate_bits(*key, words.len()).0][0]));
+}
+
 impl Summary {
     fn allocate(capacity: u64) -> Result<Self> {
         let byte_count = (capacity * BYTES_PER_KEY).next_multiple_of(WORD_BYTES as u64);
-        let memory = allocate_huge_pages(byte_count).map_err(|error| {
+        let mut memory = allocate_huge_pages(byte_count).map_err(|error| {
             Error::Failed(format!("cannot allocate a summary of {byte_count} bytes: {error}"))
         })?;
+        // Page faults under the lock would stall lookups.
+        memory.fill(0);
         Ok(Self(RwLock::new(memory)))
     }
 
     fn insert_keys(&self, keys: &[Key]) {
         for keys in keys.chunks(LOCKED_KEY_COUNT) {
+            // The cache misses happen under the shared lock.
+            load_words(self.0.read().unwrap_or_else(PoisonError::into_inner).as_chunks().0, keys);
             let mut memory = self.0.write().unwrap_or_else(PoisonError::into_inner);
             let (words, _) = memory.as_chunks_mut::<WORD_BYTES>();
             for key in keys {
@@ -53,10 +62,7 @@ impl Summary {
         for (start, keys) in split_passes(keys) {
             let memory = self.0.read().unwrap_or_else(PoisonError::into_inner);
             let (words, _) = memory.as_chunks::<WORD_BYTES>();
-            // This loop is so tight that many cache misses are in flight at once.
-            std::hint::black_box(
-                keys.iter().fold(0, |sum, key| sum ^ words[locate_bits(*key, words.len()).0][0]),
-            );
+            load_words(words, keys);
             for (key_index, key) in std::iter::zip(start.., keys) {
                 let (index, bits) = locate_bits(*key, words.len());
                 if u64::from_ne_bytes(words[index]) & bits == bits {
