@@ -52,3 +52,29 @@ Machines mostly wait. At 40,000 a block still commits 71 ms after its proposal, 
 ## Question 2
 
 Streams, sockets and execution now have threads of their own, windows follow the rate, and a replay rejoins the lanes. Four voters on 20 shared cores carry 95,000 batches/s with 2.2 cores each, so 31 would need about 70 cores. What limits 31 machines now, at 40,000 to 150,000 batches/s, and have the threads cost anything at 2,000?
+
+### Result (ms)
+
+Commit 611e414, by the same method, on other machines; 4 of them had IFMA. One run of 10 to 12 s at each rate, from an idle ledger. No batch was refused or unanswered, and no run had a violation.
+
+| Offered batches/s | 2,000 | 40,000 | 100,000 | 150,000 of one transfer |
+|---|---|---|---|---|
+| p50 / p99, against the limit of 63 | 74 / 85 | 91 / 166 | 149 / 732 | 115 / 239 |
+| p99 of the first second; of the median second | 106; 83 | 276; 135 | 1,057; 242 | 315; 182 |
+| **A typical batch:** outbox, proposal, data, execution, prepare, sync, commit | 0, 32, 0, 0, 18, 2, 19 | 0, 43, 1, 3, 17, 3, 21 | 0, **75**, 2, **15**, 19, 6, 22 | 0, 52, 3, 6, 19, 5, 23 |
+| The slowest 1% | 0, 41, 1, 0, 17, 2, 22 | 60, 91, 13, 11, 21, 6, 20 | 171, 146, 105, 153, 0, 0, 0 | 74, 106, 18, 15, 21, 6, 18 |
+| **The median block** at half / 90% / the last of the machines: received | 16 / 16 / 16 | 16 / 16 / 17 | 17 / 19 / never | 16 / 18 / 26 |
+| Executed | 16 / 16 / 16 | 18 / 20 / 21 | 28 / 36 / never | 23 / 29 / 72 |
+| Prepared | 32 / 32 / 33 | 35 / 36 / 37 | 49 / 52 / never | 43 / 45 / 72 |
+| Committed | 53 / 54 / 54 | 59 / 60 / 61 | 78 / 80 / never | 70 / 72 / 85 |
+| **Computing:** the node's cores, median / busiest | 0.31 / 0.42 | 1.6 / 2.2 | 3.3 / 4.0 | 3.1 / 3.7 |
+| Of the median: ordering, executor, pool | 0.26, 0, 0 | 0.31, 0.19, 0.70 | 0.38, 0.56, 1.49 | 0.41, 0.32, 1.90 |
+| **Sending:** the network thread; Mbit/s | inline; 11 | 0.15; 169 | 0.24; 419 | 0.20; 213 |
+| **Disk:** busy; MB/s | 12%; 8 | 21%; 66 | 35%; 191 | 22%; 89 |
+| **Waiting:** idle share of the median machine | 90% | 71% | 45% | 49% |
+| Steal of the worst machine, in cores | 0.05 | 0.4 | 4.7 | 2.1 |
+
+- These machines were quieter, so the gain at 2,000 is not the code's. Forcing the threads there gave 75 / 86. A block every 5 ms gave a p50 of 72 for twice the processor time.
+- **The tail is the cold start,** and the largest bank's handoffs: it still placed 83 to 87% of its batches in other lanes.
+- **The last machine** at 100,000 had lost over half of its cores. It fell behind at once, and replayed 28,000 batches/s. Its bank's p99 was 2.3 s, against 231 ms.
+- At 100,000 the leader and then the voters execute each block, for 11 to 15 ms each. Field multiplication for signatures, without IFMA, is 18 to 30% of all processor time.
