@@ -81,6 +81,21 @@ Unrolled, the compiler reordered the 100 products and spilled the columns. A loo
 the same certificate. A node of a consortium of up to 64 members now builds their tables on another thread, and any other table is built
 alone, one for each 64 checks. The first second's p99 is then 17 to 22.
 
+## Large tables for payment keys
+
+At 150,000 batches/s on machines without IFMA, the sums took 40% of a node's processor time ([where-time-goes.md](where-time-goes.md)). Digits of 11 bits for B and 8 for the key
+give 56 terms instead of 80, for tables of 2.4 MB and 393 kB. Building those of 31 keys takes 170 ms, so only a node does it, on the thread that builds the small ones, and only for payment keys.
+
+Microseconds per signature with 31 keys, on a busy Zen 5 with each backend forced; three alternating runs:
+
+| Batch size | AVX2, small | AVX2, large | IFMA, small | IFMA, large |
+|---|---|---|---|---|
+| 1 | 17.4-20.8 | 16.3-17.3 | 9.1-9.3 | 8.2-8.3 |
+| 8 | 6.4-8.7 | 5.2-5.3 | 2.9-3.2 | 3.0-3.1 |
+| 64 | 5.1-7.2 | 3.9-6.1 | 2.4-2.6 | 2.3-2.5 |
+
+With IFMA they gain nothing, presumably because the entries come from slower caches. Batch verification was not tried again: decompressing R alone takes about 260 multiplications, and 56 terms take 392.
+
 ## Checks
 
 The field is compared with big integers on values with extreme limbs. The tables are compared with ed25519-zebra on

@@ -17,7 +17,7 @@ use meridel_replica::{
 };
 use meridel_storage::DiskStore;
 use meridel_types::{
-    BankId, MemberRecord, PublicKey, VotingKey,
+    BankId, MemberRecord, PublicKey, TableSize, VotingKey,
     api::{NodeStatus, Response},
 };
 use tokio::{sync::mpsc, task::coop};
@@ -323,7 +323,11 @@ fn precompute_tables(members: &[MemberRecord]) {
         voting_key.into_iter().chain([member.payment_key.key])
     };
     let keys: Vec<_> = members.iter().flat_map(list_keys).collect();
-    let build = move || keys.iter().for_each(PublicKey::precompute_table);
+    let payment_keys = Vec::from_iter(members.iter().map(|record| record.member.payment_key.key));
+    let build = move || {
+        keys.iter().for_each(|key| key.precompute_table(TableSize::Small));
+        payment_keys.iter().for_each(|key| key.precompute_table(TableSize::Large));
+    };
     if let Err(error) = std::thread::Builder::new().name("key-tables".into()).spawn(build) {
         warn!(%error, "cannot start a thread; key tables are built on first use");
     }

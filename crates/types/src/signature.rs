@@ -47,6 +47,15 @@ impl std::fmt::Debug for SecretKey {
     }
 }
 
+/// The size of the table with which a key's signatures are verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TableSize {
+    /// 78 kB. Any key in frequent use gets one.
+    Small,
+    /// 393 kB, which saves a quarter of each check on a processor without IFMA.
+    Large,
+}
+
 impl PublicKey {
     /// Verifies one signature. Use a [`PreparedKey`] for a key that verifies many.
     #[must_use]
@@ -58,8 +67,8 @@ impl PublicKey {
     }
 
     /// Gives every [`PreparedKey`] of this key its full speed at once. It takes about a millisecond.
-    pub fn precompute_table(&self) {
-        ed25519::precompute_table(&self.0);
+    pub fn precompute_table(&self, size: TableSize) {
+        ed25519::precompute_table(&self.0, size);
     }
 
     /// Refuses keys for which anyone can sign, and second encodings of one key.

@@ -2,11 +2,7 @@
 
 use curve25519_dalek::EdwardsPoint;
 
-use super::{
-    avx2, ifma,
-    sums::Entry,
-    table::{TERM_COUNT, Term},
-};
+use super::{avx2, ifma, sums::Entry, table::Term};
 
 #[derive(Clone, Copy, Debug)]
 enum Features {
@@ -42,7 +38,7 @@ impl Backend {
 
     /// Returns the canonical encoding of each sum.
     #[allow(unsafe_code)]
-    pub fn compute_sums(&self, sums: &[[Term<'_>; TERM_COUNT]]) -> Vec<[u8; 32]> {
+    pub fn compute_sums(&self, sums: &[&[Term<'_>]]) -> Vec<[u8; 32]> {
         // SAFETY: `self` proves that the processor has the function's target features.
         unsafe {
             match self.0 {

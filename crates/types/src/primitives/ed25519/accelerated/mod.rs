@@ -13,14 +13,14 @@ use std::{
     sync::{Arc, LazyLock, OnceLock, PoisonError, RwLock, atomic::Ordering},
 };
 
-use curve25519_dalek::{constants::ED25519_BASEPOINT_POINT, edwards::CompressedEdwardsY};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 
 use self::{
     backend::Backend,
-    table::{BaseTable, KeyTable, Table, select_terms},
+    table::{Table, count_terms, select_terms},
 };
 use super::{TableResult, Verifier};
-use crate::SignatureCheck;
+use crate::{SignatureCheck, TableSize};
 
 /// A key gets its table at this many signatures, which cost about as much as building the table.
 const MISSES_PER_BUILD: u32 = 16;
@@ -33,27 +33,25 @@ const MAX_CACHE_BYTES: usize = 128 << 20;
 pub static TABLE_CACHE: LazyLock<Option<TableCache>> =
     LazyLock::new(|| Backend::detect_all().next().map(|backend| TableCache::new(backend, MAX_CACHE_BYTES)));
 
+#[derive(Default)]
 struct KeyTables {
-    by_key: HashMap<[u8; 32], Arc<KeyTable>>,
+    byte_count: usize,
+    by_key: HashMap<[u8; 32], Arc<Table>>,
     /// Oldest first. Evicting the oldest discards the keys of past epochs.
     build_order: VecDeque<[u8; 32]>,
 }
 
 pub struct TableCache {
     backend: Backend,
-    max_table_count: usize,
-    base_table: OnceLock<BaseTable>,
+    max_bytes: usize,
+    /// By `TableSize`.
+    base_tables: [OnceLock<Table>; 2],
     key_tables: RwLock<KeyTables>,
 }
 
 impl TableCache {
     fn new(backend: Backend, max_bytes: usize) -> Self {
-        Self {
-            backend,
-            max_table_count: max_bytes / KeyTable::BYTE_COUNT,
-            base_table: OnceLock::new(),
-            key_tables: RwLock::new(KeyTables { by_key: HashMap::new(), build_order: VecDeque::new() }),
-        }
+        Self { backend, max_bytes, base_tables: Default::default(), key_tables: RwLock::default() }
     }
 
     /// Returns one result for each of `checks`.
@@ -71,15 +69,19 @@ impl TableCache {
         let mut may_build = true;
         let key_tables: Vec<_> =
             checks.iter().map(|check| self.find_or_build_table(&check.key.0, &mut may_build)).collect();
-        let (mut sums, mut indexes) = (Vec::with_capacity(checks.len()), Vec::with_capacity(checks.len()));
+        let mut terms = Vec::with_capacity(checks.len() * count_terms(TableSize::Small));
+        let (mut ranges, mut indexes) = (Vec::with_capacity(checks.len()), Vec::with_capacity(checks.len()));
         for (index, key_table) in key_tables.iter().enumerate() {
             let Some(key_table) = key_table else { continue };
             results[index] = TableResult::Mismatch;
-            if let Some(terms) = select_terms(self.get_base_table(), key_table, &checks[index]) {
-                sums.push(terms);
+            let start = terms.len();
+            if select_terms(self.get_base_table(key_table.get_size()), key_table, &checks[index], &mut terms)
+            {
+                ranges.push(start..terms.len());
                 indexes.push(index);
             }
         }
+        let sums = Vec::from_iter(ranges.into_iter().map(|range| &terms[range]));
         if sums.is_empty() {
             return;
         }
@@ -90,16 +92,16 @@ impl TableCache {
         }
     }
 
-    fn get_base_table(&self) -> &BaseTable {
-        self.base_table.get_or_init(|| Table::build(&self.backend, ED25519_BASEPOINT_POINT))
+    fn get_base_table(&self, size: TableSize) -> &Table {
+        self.base_tables[size as usize].get_or_init(|| Table::build_for_base(&self.backend, size))
     }
 
-    fn find_table(&self, key: &[u8; 32]) -> Option<Arc<KeyTable>> {
+    fn find_table(&self, key: &[u8; 32]) -> Option<Arc<Table>> {
         self.key_tables.read().unwrap_or_else(PoisonError::into_inner).by_key.get(key).cloned()
     }
 
     /// Clears `may_build` when it builds a table.
-    fn find_or_build_table(&self, verifier: &Verifier, may_build: &mut bool) -> Option<Arc<KeyTable>> {
+    fn find_or_build_table(&self, verifier: &Verifier, may_build: &mut bool) -> Option<Arc<Table>> {
         let key = verifier.get_bytes();
         if let Some(table) = self.find_table(&key) {
             return Some(table);
@@ -109,26 +111,32 @@ impl TableCache {
             return None;
         }
         verifier.0.miss_count.store(0, Ordering::Relaxed);
-        self.build_table(key)
+        self.build_table(key, TableSize::Small)
     }
 
-    pub(super) fn precompute_table(&self, key: [u8; 32]) {
-        self.get_base_table();
-        if self.find_table(&key).is_none() {
-            self.build_table(key);
+    pub(super) fn precompute_table(&self, key: [u8; 32], size: TableSize) {
+        self.get_base_table(size);
+        if self.find_table(&key).is_none_or(|table| table.get_size() < size) {
+            self.build_table(key, size);
         }
     }
 
-    fn build_table(&self, key: [u8; 32]) -> Option<Arc<KeyTable>> {
-        let table = Arc::new(Table::build(&self.backend, -CompressedEdwardsY(key).decompress()?));
+    fn build_table(&self, key: [u8; 32], size: TableSize) -> Option<Arc<Table>> {
+        let table =
+            Arc::new(Table::build_for_key(&self.backend, CompressedEdwardsY(key).decompress()?, size));
         let mut tables = self.key_tables.write().unwrap_or_else(PoisonError::into_inner);
-        if tables.by_key.insert(key, Arc::clone(&table)).is_none() {
-            tables.build_order.push_back(key);
+        if tables.by_key.get(&key).is_some_and(|other| other.get_size() >= size) {
+            return Some(table);
         }
-        if tables.by_key.len() > self.max_table_count
+        tables.byte_count += table.get_byte_count();
+        match tables.by_key.insert(key, Arc::clone(&table)) {
+            Some(smaller) => tables.byte_count -= smaller.get_byte_count(),
+            None => tables.build_order.push_back(key),
+        }
+        while tables.byte_count > self.max_bytes
             && let Some(oldest) = tables.build_order.pop_front()
         {
-            tables.by_key.remove(&oldest);
+            tables.byte_count -= tables.by_key.remove(&oldest).map_or(0, |table| table.get_byte_count());
         }
         Some(table)
     }

@@ -30,7 +30,7 @@ macro_rules! define_sums {
 
         use super::{
             sums::{Entry, HALF, ONE, SQRT_MINUS_ONE, TWO_D, ZERO},
-            table::{TERM_COUNT, Term},
+            table::{Term, count_terms},
         };
 
         impl Field {
@@ -174,19 +174,21 @@ macro_rules! define_sums {
 
         /// Returns a partial sum of `terms` in each lane, and meanwhile prefetches `next_terms`.
         #[target_feature(enable = $features)]
-        fn sum_by_lane(terms: &[Term<'_>; TERM_COUNT], next_terms: &[Term<'_>; TERM_COUNT]) -> Points {
+        fn sum_by_lane(terms: &[Term<'_>], next_terms: &[Term<'_>]) -> Points {
             let mut sums =
                 Points { x: broadcast(&ZERO), y: broadcast(&ONE), z: broadcast(&ONE), t: broadcast(&ZERO) };
-            for (terms, next_terms) in std::iter::zip(terms.as_chunks().0, next_terms.chunks(LANE_COUNT)) {
-                prefetch(next_terms);
+            let mut next_chunks = next_terms.chunks(LANE_COUNT);
+            for terms in terms.as_chunks().0 {
+                prefetch(next_chunks.next().unwrap_or_default());
                 sums.add_terms(terms);
             }
             sums
         }
 
         #[target_feature(enable = $features)]
-        pub fn compute_sums(sums: &[[Term<'_>; TERM_COUNT]]) -> Vec<[u8; 32]> {
-            const { assert!(TERM_COUNT.is_multiple_of(LANE_COUNT)) };
+        pub fn compute_sums(sums: &[&[Term<'_>]]) -> Vec<[u8; 32]> {
+            const { assert!(count_terms($crate::TableSize::Small).is_multiple_of(LANE_COUNT)) };
+            const { assert!(count_terms($crate::TableSize::Large).is_multiple_of(LANE_COUNT)) };
             let Some(first_terms) = sums.first() else { return Vec::new() };
             prefetch(first_terms);
             let mut points = Vec::with_capacity(sums.len());

@@ -25,10 +25,13 @@ fn craft_signature(
 
 #[test]
 fn tables_agree_with_the_library() {
-    Backend::detect_all().for_each(compare_with_library);
+    for large_step in [1, 2, usize::MAX] {
+        Backend::detect_all().for_each(|backend| compare_with_library(backend, large_step));
+    }
 }
 
-fn compare_with_library(backend: Backend) {
+/// Every `large_step`th key has a large table.
+fn compare_with_library(backend: Backend, large_step: usize) {
     let (cache, mut rng) = (TableCache::new(backend, MAX_CACHE_BYTES), StdRng::seed_from_u64(1));
     let draw_scalar = |rng: &mut StdRng| Scalar::from_bytes_mod_order(rng.random());
     // Keys 0 to 7 have prime order, 8 to 14 mixed order, and 15 small order.
@@ -39,6 +42,9 @@ fn compare_with_library(backend: Backend) {
             (secret, PreparedKey::new(&PublicKey(point.compress().0)).unwrap())
         })
         .collect();
+    for (_, key) in keys.iter().skip(large_step - 1).step_by(large_step) {
+        cache.precompute_table(key.0.get_bytes(), TableSize::Large);
+    }
     let mut table_valid_count = 0;
     for count in (0..150).chain([1000]) {
         let draw_case = |_| {
@@ -77,7 +83,8 @@ fn compare_with_library(backend: Backend) {
 #[test]
 fn tables_are_built_after_repeated_use_and_within_the_memory_limit() {
     let Some(backend) = Backend::detect_all().next() else { return };
-    let cache = TableCache::new(backend, 3 * KeyTable::BYTE_COUNT);
+    let table_bytes = Table::build_for_key(&backend, EIGHT_TORSION[0], TableSize::Small).get_byte_count();
+    let cache = TableCache::new(backend, 3 * table_bytes);
     let secret_keys: Vec<_> = (0..5).map(|seed| SecretKey::from_seed([seed; 32])).collect();
     let keys: Vec<_> =
         secret_keys.iter().map(|key| PreparedKey::new(&key.get_public_key()).unwrap()).collect();
@@ -172,7 +179,7 @@ fn one_call_builds_at_most_one_table_for_each_chunk() {
         digest: Hash::ZERO,
         signature: &signatures[index],
     });
-    cache.precompute_table(secret_keys[0].get_public_key().0);
+    cache.precompute_table(secret_keys[0].get_public_key().0, TableSize::Small);
     let count_valid = |_| cache.check(&checks).iter().filter(|result| **result == TableResult::Valid).count();
     let valid_counts: Vec<_> = (0..=MISSES_PER_BUILD).map(count_valid).collect();
     assert_eq!((valid_counts[0], &valid_counts[MISSES_PER_BUILD as usize - 2..]), (1, &[1, 2, 3][..]));
