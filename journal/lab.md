@@ -140,3 +140,24 @@ a receipt of a liar's bank. In the quietest of those runs, all 808 batches above
 
 Rejected: a shorter mute or a lower limit on the hedge delay. Either would help only a bank whose own node lies, and would
 cost the leader more signature checks, or an overloaded cluster more copies.
+
+## The generator's cost
+
+At 40,000 batches/s of ten transfers the generator used more processor time than two nodes. One run each with four voters on a busy machine, in us for each batch:
+
+| Change | us | Start lag, p99 in ms |
+|---|---|---|
+| None: one runtime of 8 threads for all clients | 57 | not recorded |
+| One thread for each client | 52 | 93 |
+| Also a wake-up every 1 ms instead of 0.2 ms, from 10,000 operations/s on | 43 | 42 |
+
+I expected the first change to halve the cost, but contention was a small part of it. A third is the kernel's wake-ups and sockets, a tenth the first read of each batch that was signed
+long before, and the rest is spread over tasks, timers and hashes. The prototype's `stream_load` takes 4 us, but verifies no receipt and has no failover, so it measures no client that a bank could use.
+On 31 machines the largest bank's generator took 1.0 cores at 25,000 batches/s and 1.2 at 37,000, with four clients, and the start lag of all had a p99 of 6 to 12 ms ([where-time-goes.md](where-time-goes.md)).
+
+The history check takes about 17 us a batch, and every load process replays the whole history.
+
+## Load through gateways
+
+A gateway's report has no certificate, so the checker compares the debtor, the transfers and the set of settled ones with the entry at the reported position, and verifies that entry's signature itself.
+Fetching each receipt would have doubled the gateway's requests.
