@@ -26,16 +26,8 @@ impl Accounts {
         &mut self.0[member_index].controls
     }
 
-    /// Visits every account, because a branch on the currency is unpredictable.
-    fn find_account_index(&self, member_index: usize, currency: Currency) -> Option<usize> {
-        let accounts = self.0[member_index].accounts.iter().enumerate();
-        let number =
-            accounts.map(|(index, account)| (index + 1) * usize::from(account.currency == currency)).max()?;
-        number.checked_sub(1)
-    }
-
     fn find_account(&self, member_index: usize, currency: Currency) -> Option<Account> {
-        Some(self.0[member_index].accounts[self.find_account_index(member_index, currency)?])
+        find_indexed_account(&self.0[member_index], currency).map(|(_, account)| account)
     }
 
     /// Returns the account, which is opened empty if the member has none in `currency`.
@@ -56,13 +48,10 @@ impl Accounts {
         currency: Currency,
         amount: u64,
     ) -> Outcome {
-        let (Some(source_index), Some(target_index)) =
-            (self.find_account_index(debtor, currency), self.find_account_index(creditor, currency))
-        else {
+        let [source, target] = [debtor, creditor].map(|index| find_indexed_account(&self.0[index], currency));
+        let (Some((source_index, source)), Some((target_index, target))) = (source, target) else {
             return Outcome::UnknownAccount;
         };
-        let (source, target) =
-            (self.0[debtor].accounts[source_index], self.0[creditor].accounts[target_index]);
         let amount = amount as i64;
         if !is_within_limit(source, -amount) {
             return Outcome::InsufficientFunds;
@@ -98,6 +87,15 @@ impl Accounts {
         self.open_account(member_index, currency).balance = balance;
         Ok(())
     }
+}
+
+/// Visits every account, because a branch on the currency is unpredictable.
+#[inline]
+fn find_indexed_account(member: &BankAccounts, currency: Currency) -> Option<(usize, Account)> {
+    let accounts = member.accounts.iter().enumerate();
+    let number =
+        accounts.map(|(index, account)| (index + 1) * usize::from(account.currency == currency)).max()?;
+    number.checked_sub(1).map(|index| (index, member.accounts[index]))
 }
 
 fn is_within_limit(account: Account, change: i64) -> bool {

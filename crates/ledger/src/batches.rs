@@ -24,10 +24,11 @@ impl Ledger {
         } else {
             BatchResult::Executed(self.execute_transfers(batch, debtor, records, index)?)
         };
+        let position = self.get_size();
         match Arc::make_mut(&mut self.rules) {
-            Rules::Version1(journals) => journals.record_batch(batch, self.frontier.get_size()),
+            Rules::Version1(journals) => journals.record_batch(batch, position),
             Rules::Versioned { state, .. } => {
-                state.record_batch(debtor, batch, &result, self.frontier.get_size(), self.time_ms);
+                state.record_batch(debtor, batch, &result, position, self.time_ms);
                 if let (Some(cancellation), BatchResult::Executed(_)) = (&batch.cancellation, &result) {
                     let member_count = self.registry.governance.members.len();
                     state.extension.cancellations.edit_value().insert_cancellation(

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use meridel_types::{
     BatchKey, BatchRecord, Decision, Entry, EntryBody, ExclusionCause, ExecutedEntry, Hash, Item, Motion,
-    MotionAction, SignedBatch,
+    MotionAction, SignedBatch, derive_index_updates, encode, merkle,
 };
 
 use crate::{
-    BatchIndex, BatchRecords, Ledger, Unorderable,
+    BatchIndex, BatchRecords, Ledger, SerialWorkers, Unorderable, Workers,
     accounts::Accounts,
     admission::{DisplacedRetries, NewBatch},
     governance::{ExecutedMotion, Governance},
@@ -182,17 +182,33 @@ impl Execution {
     }
 
     fn append_entry(&mut self, body: EntryBody, previous: Option<BatchRecord>) {
-        let (ExecutedBlock { ledger, entries, tree_nodes, .. }, records) =
-            (&mut self.block, &mut self.records);
+        let (ExecutedBlock { ledger, entries, .. }, records) = (&mut self.block, &mut self.records);
         let entry = Entry { epoch: ledger.membership.get_epoch(), time_ms: ledger.time_ms, body };
-        let executed = ExecutedEntry::new(entry, ledger.get_size(), previous);
-        ledger.frontier.push_and_visit(executed.leaf_hash, |node| tree_nodes.push(node));
-        records.batches.extend(executed.index_updates.into_iter().flatten());
-        entries.push(executed);
+        let index_updates = derive_index_updates(&entry, ledger.get_size(), previous);
+        ledger.unhashed_count += 1;
+        records.batches.extend(index_updates.into_iter().flatten());
+        entries.push(ExecutedEntry { entry, encoded: Vec::new(), leaf_hash: Hash::ZERO, index_updates });
     }
 
     pub fn finish(self) -> ExecutedBlock {
-        ExecutedBlock { records: Arc::new(self.records), ..self.block }
+        self.finish_with_workers(&SerialWorkers)
+    }
+
+    /// Encodes and hashes the entries.
+    pub fn finish_with_workers(self, workers: &dyn Workers) -> ExecutedBlock {
+        let ExecutedBlock { mut ledger, mut entries, has_displaced_retry, .. } = self.block;
+        workers.process_chunks(&mut entries, |_, entries| {
+            for executed in entries {
+                executed.encoded = encode(&executed.entry);
+                executed.leaf_hash = merkle::hash_leaf(&executed.encoded);
+            }
+        });
+        let mut tree_nodes = Vec::with_capacity(entries.len());
+        for executed in &entries {
+            ledger.frontier.push_and_visit(executed.leaf_hash, |node| tree_nodes.push(node));
+        }
+        ledger.unhashed_count = 0;
+        ExecutedBlock { ledger, entries, tree_nodes, records: Arc::new(self.records), has_displaced_retry }
     }
 }
 

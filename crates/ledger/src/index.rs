@@ -10,6 +10,8 @@ use foldhash::{HashMap, fast::RandomState};
 use hashbrown::HashTable;
 use meridel_types::{BankId, BatchKey, BatchRecord, BloomFilter, DAY_MS, SignedBatch, Uetr};
 
+use crate::{SerialWorkers, Workers};
+
 /// The duplicate table as of the state that an item is checked against.
 pub trait BatchIndex {
     type Error;
@@ -27,6 +29,11 @@ pub trait BatchIndex {
     /// Returns true for each batch whose id and UETRs certainly have no record. It reads no disk, so it may
     /// return false for any batch.
     fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool>;
+
+    /// Returns the threads of the execution that reads this index.
+    fn get_workers(&self) -> &dyn Workers {
+        &SerialWorkers
+    }
 }
 
 /// All blocks share one seed, so that one hash of a UETR serves for a whole branch.

@@ -21,6 +21,7 @@ mod shared_tree;
 mod state;
 mod time_resets;
 mod verification_cache;
+mod workers;
 
 pub use admission::{Unorderable, Wait, validate_motion};
 pub use allowance::DEFAULT_DAILY_BYTES;
@@ -29,3 +30,4 @@ pub use execution::{ExecutedBlock, Execution};
 pub use index::{BatchIndex, BatchRecords};
 pub use state::{Ledger, LedgerSnapshot};
 pub use time_resets::DuplicateWindow;
+pub use workers::{SerialWorkers, Task, Workers};

@@ -91,6 +91,19 @@ impl<T> SharedTree<T> {
         self.length
     }
 
+    /// Returns the values of the page of `index`.
+    fn get_page(&self, index: usize) -> &[T] {
+        assert!(index < self.length, "index must be below length");
+        let (mut page, mut level) = (&self.root, self.child_level);
+        loop {
+            match &page.children {
+                Children::Values(values) => return values,
+                Children::Pages(pages) => page = &pages[(index >> level) % PAGE_LENGTH],
+            }
+            level -= PAGE_LEVELS;
+        }
+    }
+
     pub fn get(&self, index: usize) -> Option<&T> {
         (index < self.length).then(|| &self[index])
     }
@@ -102,7 +115,6 @@ impl<T> SharedTree<T> {
 
 impl<T: Clone> SharedTree<T> {
     /// Returns the values of the page of `index`, after copying the shared pages on its path.
-    #[inline]
     fn edit_page(&mut self, index: usize) -> &mut Vec<T> {
         let (mut page, mut level) = (&mut self.root, self.child_level);
         loop {
@@ -157,14 +169,9 @@ impl<T> Index<usize> for SharedTree<T> {
 
     #[inline]
     fn index(&self, index: usize) -> &T {
-        assert!(index < self.length, "index must be below length");
-        let (mut page, mut level) = (&self.root, self.child_level);
-        loop {
-            match &page.children {
-                Children::Values(values) => return &values[index % PAGE_LENGTH],
-                Children::Pages(pages) => page = &pages[(index >> level) % PAGE_LENGTH],
-            }
-            level -= PAGE_LEVELS;
+        match &self.root.children {
+            Children::Values(values) => &values[index],
+            Children::Pages(_) => &self.get_page(index)[index % PAGE_LENGTH],
         }
     }
 }
@@ -173,7 +180,12 @@ impl<T: Clone> IndexMut<usize> for SharedTree<T> {
     #[inline]
     fn index_mut(&mut self, index: usize) -> &mut T {
         assert!(index < self.length, "index must be below length");
-        &mut self.edit_page(index)[index % PAGE_LENGTH]
+        // Execution changes the same few values again and again.
+        if self.child_level > 0 || self.root.hashes[PAGE_LENGTH + index % PAGE_LENGTH].get().is_some() {
+            return &mut self.edit_page(index)[index % PAGE_LENGTH];
+        }
+        let Children::Values(values) = &mut self.root.children else { unreachable!("child_level is 0") };
+        &mut values[index]
     }
 }
 

@@ -68,6 +68,8 @@ pub struct Ledger {
     pub(crate) accounts: Arc<Accounts>,
     pub(crate) rules: Arc<Rules>,
     pub(crate) frontier: Frontier,
+    /// The entries that `frontier` lacks. There are none outside an `Execution`.
+    pub(crate) unhashed_count: u64,
     pub(crate) time_ms: u64,
     pub(crate) verifications: VerificationCache,
 }
@@ -157,6 +159,7 @@ impl Ledger {
             accounts: Arc::new(accounts),
             rules: Arc::new(rules),
             frontier,
+            unhashed_count: 0,
             time_ms,
             verifications: VerificationCache::default(),
         })
@@ -214,7 +217,7 @@ impl Ledger {
     }
 
     pub fn get_size(&self) -> u64 {
-        self.frontier.get_size()
+        self.frontier.get_size() + self.unhashed_count
     }
 
     pub fn get_frontier(&self) -> &Frontier {

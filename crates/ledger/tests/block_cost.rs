@@ -1,8 +1,8 @@
-//! The work for a block does not grow with the members that it does not touch.
+//! The work for a block: it does not grow with the members that it does not touch, and it can run in chunks.
 
 mod support;
 
-use meridel_ledger::Execution;
+use meridel_ledger::{Execution, Task, Workers};
 use meridel_types::{Batch, ChainLink, Item, WorkUnit};
 use support::Fixture;
 
@@ -36,4 +36,28 @@ fn a_block_hashes_only_the_paths_of_the_members_that_it_touches() {
     let [small_bytes, large_bytes] = [8, 512].map(count_hashed_bytes);
     // Six more levels in the trees of the accounts, the allowances and the senders, of 65 bytes for each node.
     assert!(large_bytes <= small_bytes + 6 * 3 * 65 + 10, "{small_bytes} and {large_bytes} bytes");
+}
+
+/// Runs each task on a thread of its own, the last one first.
+struct ReversedWorkers;
+
+impl Workers for ReversedWorkers {
+    fn run_tasks(&self, tasks: Vec<Task<'_>>) {
+        assert!(tasks.len() > 1);
+        std::thread::scope(|scope| tasks.into_iter().rev().for_each(|task| _ = scope.spawn(task)));
+    }
+}
+
+#[test]
+fn a_block_that_is_hashed_in_chunks_equals_its_entries_one_by_one() {
+    let mut fixture = Fixture::new(4, 1);
+    let build_item =
+        |index: usize| Item::Batch(fixture.consortium.sign_batch(index % 4, &index.to_string(), &[(1, 1)]));
+    let (items, mut execution) = (Vec::from_iter((0..300).map(build_item)), Execution::new(&fixture.ledger));
+    execution.advance_time(fixture.time_ms);
+    items.iter().for_each(|item| assert_eq!(execution.apply_item(item, &fixture.records), Ok(Ok(()))));
+    let block = execution.finish_with_workers(&ReversedWorkers);
+    items.into_iter().for_each(|item| _ = fixture.apply_item(item).unwrap());
+    assert_eq!(block.ledger.compute_commitment(), fixture.ledger.compute_commitment());
+    assert_eq!(block.tree_nodes.len(), 300 - 300_u32.count_ones() as usize);
 }

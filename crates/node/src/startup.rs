@@ -156,7 +156,7 @@ async fn start_driver(
     let clock = Clock::new()?;
     let core_count = std::thread::available_parallelism()?.get();
     let has_threads = config.stages.has_threads(core_count);
-    let executor = has_threads.then(|| Executor::start(store.get_table_reader()));
+    let executor = has_threads.then(|| Executor::start(store.get_table_reader(), core_count));
     let executor = executor.transpose().context("cannot start the executor thread")?;
     config.replica.min_execution_job_bytes = executor.as_ref().map(|_| MIN_JOB_BYTES);
     let replica_config = ReplicaConfig {

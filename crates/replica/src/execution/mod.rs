@@ -9,7 +9,7 @@ mod tests;
 pub(crate) use executor::{Executor, JobContext, JobOutcome, JobPurpose, ProposalSlot};
 pub(crate) use job::{AssembledBlock, BlockInput};
 pub use job::{ExecutionJob, ExecutionResult};
-use meridel_ledger::{ExecutedBlock, Execution, Ledger};
+use meridel_ledger::{BatchIndex, ExecutedBlock, Execution, Ledger};
 use meridel_types::{Entry, Item, LedgerCommitment};
 
 use crate::{
@@ -53,7 +53,7 @@ pub(crate) fn execute_entries(
         // A refusal shows in the comparison below.
         _ = execution.apply_certified_item(&entry.to_item(), index)?;
     }
-    let executed = execution.finish();
+    let executed = execution.finish_with_workers(index.get_workers());
     if !executed.entries.iter().map(|executed| &executed.entry).eq(entries) {
         return Err(FatalError::Inconsistent(format!(
             "the certified entries from position {} on execute differently here",

@@ -273,3 +273,16 @@ fn a_queued_job_counts_only_if_the_job_before_it_has_given_its_block() {
         );
     }
 }
+
+#[test]
+fn each_chunk_of_a_large_block_is_screened_against_the_branch() {
+    let (mut fixture, batch_ids) =
+        (Fixture::new(), Vec::from_iter((0..250).map(|index: u8| index.to_string())));
+    // Only the last payment has the UETR of an ancestor.
+    let payments = Vec::from_iter(std::iter::zip(batch_ids.iter().map(String::as_str), (4..253).chain([1])));
+    let job = fixture.start_job(fixture.parent, fixture.build_own_purpose(), &payments);
+    let entries = fixture.finish_job(job).unwrap().unwrap().executed.entries;
+    let settled_counts =
+        Vec::from_iter(entries.iter().map(|executed| executed.entry.count_settled_transfers()));
+    assert_eq!(settled_counts, [vec![1; 249], vec![0]].concat());
+}

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::{BlockRef, VerifiedJustification};
-use meridel_ledger::{BatchIndex, BatchRecords, ExecutedBlock, Ledger};
+use meridel_ledger::{BatchIndex, BatchRecords, ExecutedBlock, Ledger, Workers};
 use meridel_types::{BankId, BatchKey, BatchRecord, Certificate, Hash, Header, SignedBatch, Uetr, Verified};
 
 use crate::{LaneId, LaneRange, Proposal, StoreError, TableReader, data_path::carrier::SkipCause};
@@ -236,7 +236,14 @@ impl<S: TableReader> BatchIndex for BranchIndex<'_, S> {
 
     fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
         let mut are_absent = self.store.screen_batches(batches);
-        BatchRecords::screen_layers(&self.branch, batches, &mut are_absent);
+        let layers = &self.branch;
+        self.get_workers().process_chunks(&mut are_absent, |start, are_absent| {
+            BatchRecords::screen_layers(layers, &batches[start..], are_absent)
+        });
         are_absent
+    }
+
+    fn get_workers(&self) -> &dyn Workers {
+        self.store.get_workers()
     }
 }

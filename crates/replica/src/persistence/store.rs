@@ -2,6 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use meridel_ledger::{SerialWorkers, Workers};
 use meridel_types::{
     BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, SignedBatch, TableKeyHasher, Uetr,
     merkle::{Frontier, ProofSource},
@@ -215,6 +216,11 @@ pub trait TableReader {
     /// Returns true for each batch whose id and UETRs certainly have no record. It reads no disk, so it may
     /// return false for any batch.
     fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool>;
+
+    /// Returns the threads that a job with this reader may use.
+    fn get_workers(&self) -> &dyn Workers {
+        &SerialWorkers
+    }
 }
 
 /// The batch ids and UETRs of the duplicate window. [`History::append_entries`] adds them.

@@ -98,5 +98,9 @@ pub(crate) fn assemble_block<I: BatchIndex>(
         others.into_iter().try_for_each(|item| assembler.offer_item(item, None))?;
     }
     let Assembler { execution, items, skips, .. } = assembler;
-    Ok(Assembly { items, executed: execution.finish(), skips: skips.into_iter().flatten().collect() })
+    Ok(Assembly {
+        items,
+        executed: execution.finish_with_workers(index.get_workers()),
+        skips: skips.into_iter().flatten().collect(),
+    })
 }
