@@ -141,7 +141,18 @@ def test_uses_tls_with_the_access_key(tmp_path):
             path.write_text(path.read_text().replace("protect_loopback = false", "protect_loopback = true"))
             process = stack.enter_context(subprocess.Popen([find_binary(), "node", "--config", path]))
             stack.callback(process.terminate)
-        check_payments(open_client(directory, nodes=nodes))
+        client = open_client(directory, nodes=nodes)
+        check_payments(client)
+        batches = [
+            client.sign_batch(f"many-{index}", DATE, [Transfer(BANKS[1], "EUR", 1)] * 500)
+            for index in range(50)
+        ]
+        submissions, submit_batch = [], client.submit_batch
+        client.submit_batch = lambda signed: submissions.append(signed) or submit_batch(signed)
+        assert [answer.batch for answer in client.submit_batches(batches)] == [
+            signed.batch for signed in batches
+        ]
+        assert len(submissions) < 10
         with pytest.raises(meridel.NoAnswerError) as raised:
             meridel.Client(genesis, BANKS[0], nodes=nodes).get_status()
         assert raised.value.code == "unauthorized"

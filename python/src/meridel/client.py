@@ -10,7 +10,7 @@ import threading
 import time
 import tomllib
 import zoneinfo
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TypeVar
@@ -18,7 +18,7 @@ from urllib.parse import urlencode
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .codec import encode, format_json, report_malformed
+from .codec import decode, encode, format_json, report_malformed
 from .delivery import open_message, seal_message
 from .derived_copy import compute_window_ms, is_copy_with_derived_uetrs, search_derived_copy
 from .errors import (
@@ -36,6 +36,7 @@ from .formats import (
     Batch,
     BatchEntry,
     BatchResult,
+    Certificate,
     Conflict,
     Entry,
     EpochLink,
@@ -58,11 +59,13 @@ from .hedging import FailoverWindow, LatencyEstimate
 from .member_list import MemberFile, MemberList
 from .membership import EpochChain, Membership
 from .ownership import refuse_other_owner
+from .pipeline import DEFAULT_MAX_IN_FLIGHT, Pipeline
 from .primitives import U64, BankId
-from .proofs import check_proof, verify_history_page, verify_read, verify_receipt
+from .proofs import check_proof, decode_receipt, verify_history_page, verify_read, verify_receipt
 from .signatures import PaymentKey, read_payment_key, read_secret_key
+from .stream import ReceiptFrame, Stream
 from .transport import Node, Session, build_pinning_context, identity_lock, is_loopback, load_identity
-from .validation import read_genesis, sign_batch, validate_batch
+from .validation import read_genesis, sign_batch
 
 T = TypeVar("T")
 
@@ -75,6 +78,7 @@ _MIN_FULL_PAGE_TRANSFER_COUNT = 500
 _MAX_TRANSFER_BYTES = 256
 _MEMBER_REFRESH_TIMEOUT_SECONDS = 5.0
 _MEMBER_REFRESH_RETRY_SECONDS = 60.0
+_STREAM_CONNECT_TIMEOUT_SECONDS = 2.0
 
 _node_offset = contextvars.ContextVar("node_offset", default=0)
 
@@ -133,6 +137,22 @@ def _build_batch_receipt(receipt: Receipt) -> BatchReceipt:
     if not isinstance(body, BatchEntry):
         raise InvalidDataError("invalid_proof", "the receipt is not for a batch")
     return BatchReceipt(body.batch.batch, body.result, receipt)
+
+
+def _check_content(answer: BatchReceipt, batch: Batch) -> None:
+    check_proof(
+        answer.batch is batch
+        or answer.batch.compute_content_hash() == batch.compute_content_hash()
+        or is_copy_with_derived_uetrs(answer.receipt.entry, batch),
+        "the receipt is for other content",
+    )
+
+
+def _is_ambiguous_conflict(answer: BatchReceipt) -> bool:
+    """Returns True for a conflict that derived UETRs alone may have caused."""
+    return isinstance(answer.result, Conflict) and not all(
+        transfer.uetr for transfer in answer.batch.transfers
+    )
 
 
 @contextlib.contextmanager
@@ -335,13 +355,17 @@ class Client:
         window: FailoverWindow | None = None,
         node_offset: int = 0,
     ) -> Call[T]:
+        nodes, membership = self._list_nodes(node_offset), self.epoch_chain.get_newest()
+        return Call(attempt, nodes, self._reload_access_key(), membership, timeout, latency, window)
+
+    def _list_nodes(self, node_offset: int) -> list[Node]:
+        """Returns the failover order."""
         self._reload_members()
         nodes = (
             [replace(node, force_tls=True) for node in self.nodes] if self._protect_loopback else self.nodes
         )
-        index, membership = (node_offset + _node_offset.get()) % len(nodes), self.epoch_chain.get_newest()
-        nodes = [*nodes[index:], *nodes[:index]]
-        return Call(attempt, nodes, self._reload_access_key(), membership, timeout, latency, window)
+        index = (node_offset + _node_offset.get()) % len(nodes)
+        return [*nodes[index:], *nodes[:index]]
 
     def _call_nodes(self, attempt: Callable[[Session], T], node_offset: int = 0) -> T:
         answer = self._build_call(attempt, self.timeout, self._other_latency, node_offset=node_offset).run()
@@ -397,20 +421,28 @@ class Client:
         if expires_at_ms is None:
             expires_at_ms = time.time_ns() // 1_000_000 + DEFAULT_VALIDITY_MS
         chain_id = self.epoch_chain.get_newest().chain_id
-        batch = Batch(1, chain_id, self.bank, batch_id, date, atomic, tuple(transfers), expires_at_ms)
-        batch = replace(batch, predecessor=predecessor, not_before_ms=not_before_ms)
-        if self.rules_version >= _UTC_OFFSET_RULES_VERSION:
-            # The offset can change before the batch is due.
-            validate_batch(batch)
-            start_ms = (date - datetime.date(1970, 1, 1)) // datetime.timedelta(milliseconds=1)
-            due_ms = min(start_ms, expires_at_ms) if not_before_ms is None else not_before_ms
-            due_seconds = max(min(due_ms, compute_window_ms(batch).stop) / 1000, time.time())
-            due_time = datetime.datetime.fromtimestamp(due_seconds, self.business_time_zone)
-            offset = due_time.utcoffset() or datetime.timedelta()
-            batch = replace(batch, utc_offset_minutes=offset // datetime.timedelta(minutes=1))
+        batch = Batch(
+            *(1, chain_id, self.bank, batch_id, date, atomic, tuple(transfers), expires_at_ms),
+            predecessor=predecessor,
+            not_before_ms=not_before_ms,
+            utc_offset_minutes=self._find_utc_offset_minutes(date, expires_at_ms, not_before_ms),
+        )
         if deliver is not None:
             batch = replace(batch, message=seal_message(batch, deliver, self.get_members()))
         return sign_batch(batch, self._payment_key)
+
+    def _find_utc_offset_minutes(
+        self, date: datetime.date, expires_at_ms: int, not_before_ms: int | None
+    ) -> int | None:
+        """Returns the offset at the time at which the batch is due."""
+        if self.rules_version < _UTC_OFFSET_RULES_VERSION:
+            return None
+        with report_malformed("the date or a time of the batch"):
+            start_ms = (date - datetime.date(1970, 1, 1)) // datetime.timedelta(milliseconds=1)
+            due_ms = min(start_ms, expires_at_ms) if not_before_ms is None else not_before_ms
+            due_seconds = max(min(due_ms, compute_window_ms(date).stop) / 1000, time.time())
+            offset = datetime.datetime.fromtimestamp(due_seconds, self.business_time_zone).utcoffset()
+        return (offset or datetime.timedelta()) // datetime.timedelta(minutes=1)
 
     def submit_batch(self, signed: SignedBatch) -> BatchReceipt:
         """Returns the receipt for this content, or raises UnknownResultError. It is safe to repeat.
@@ -419,15 +451,12 @@ class Client:
         The error's code is `halted` if a verified read shows a halt, and `overloaded` if the cluster is.
         BatchCancelledError is final: the bank has withdrawn or refused the payment at its gateway.
         """
-        content_hash, body = signed.batch.compute_content_hash(), format_json(signed)
+        encode(SignedBatch, signed)
+        body = format_json(signed)
 
         def submit_to_node(session: Session) -> BatchReceipt:
             answer = _build_batch_receipt(self._fetch_receipt(session, "/v1/batches", body))
-            check_proof(
-                answer.batch.compute_content_hash() == content_hash
-                or is_copy_with_derived_uetrs(answer.receipt.entry, signed.batch),
-                "the receipt is for other content",
-            )
+            _check_content(answer, signed.batch)
             return answer
 
         try:
@@ -439,6 +468,39 @@ class Client:
             raise UnknownResultError(error.code, message, error.failures) from None
         self._refresh_members_if_stale()
         return answer
+
+    def submit_batches(
+        self, batches: Iterable[SignedBatch], *, max_in_flight: int = DEFAULT_MAX_IN_FLIGHT
+    ) -> Generator[BatchReceipt | NoAnswerError, None, None]:
+        """Yields for each batch, in order, what `submit_batch` would return or raise, with many in flight.
+
+        It takes `batches` ahead of their results, which wait while that blocks. The ledger may order them
+        differently, unless each names its `predecessor`. An exception of `batches` comes after their results.
+        """
+        require(max_in_flight > 0, "malformed", f"max_in_flight is {max_in_flight}, expected at least 1")
+        compute_delay = self._batch_latency.compute_hedge_delay
+        return Pipeline(self, self._open_stream, self._verify_frame, compute_delay, max_in_flight).run(
+            batches
+        )
+
+    def _open_stream(self, node_offset: int) -> Stream:
+        nodes = [node for node in self._list_nodes(node_offset) if node.stream_address]
+        if not nodes:
+            raise NodeError("unavailable", "no node has a stream_address")
+        deadline = time.monotonic() + _STREAM_CONNECT_TIMEOUT_SECONDS
+        return Stream(Session(nodes[0], self._reload_access_key(), deadline, threading.Lock()))
+
+    def _verify_frame(self, signed: SignedBatch, encoded: bytes, frame: ReceiptFrame) -> BatchReceipt | None:
+        """Returns None for what needs further requests: a conflict, or a receipt of an unknown epoch."""
+        if (certificate := frame.certificate.verified) is None:
+            certificate = decode(Certificate, frame.certificate.data)
+            if certificate.header.epoch > self.epoch_chain.get_newest().epoch:
+                return None
+            self.epoch_chain.get_membership(certificate.header.epoch).verify_commit(certificate)
+            frame.certificate.verified = certificate
+        answer = _build_batch_receipt(decode_receipt(frame.data, certificate, signed, encoded))
+        _check_content(answer, signed.batch)
+        return None if _is_ambiguous_conflict(answer) else answer
 
     def _run_submission(self, attempt: Callable[[Session], BatchReceipt]) -> BatchReceipt:
         while True:
@@ -454,7 +516,7 @@ class Client:
     def _resolve_conflict(self, answer: BatchReceipt) -> BatchReceipt:
         """Keeps a conflict only if verified answers prove that no copy with derived UETRs took the id."""
         batch, deadline = answer.batch, time.monotonic() + self.timeout
-        if not isinstance(answer.result, Conflict) or all(transfer.uetr for transfer in batch.transfers):
+        if not _is_ambiguous_conflict(answer):
             return answer
 
         def fetch_conclusive_receipt(session: Session) -> BatchReceipt:
@@ -477,7 +539,7 @@ class Client:
 
     def _is_conclusive(self, first: BatchReceipt, batch: Batch) -> bool:
         """Returns True if `first`, which took the id of `batch`, is its copy or has left no time for one."""
-        first_end_ms, end_ms = compute_window_ms(first.batch).stop, compute_window_ms(batch).stop
+        first_end_ms, end_ms = compute_window_ms(first.batch.date).stop, compute_window_ms(batch.date).stop
         # An earlier copy would have held the id until `end_ms`.
         if first.receipt.entry.time_ms >= end_ms:
             return False

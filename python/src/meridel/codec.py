@@ -26,6 +26,7 @@ from .primitives import (
 T = TypeVar("T")
 
 _CODECS: dict[Any, Codec] = {}
+_PARTS_ATTRIBUTE = "_encoded_parts"
 
 
 class Variant:
@@ -84,6 +85,9 @@ class _StructCodec(Codec):
         return InvalidDataError(error.code, f"{self.struct.__name__}.{name}: {error}")
 
     def encode(self, value: Any) -> bytes:
+        return b"".join(self._encode_fields(value))
+
+    def _encode_fields(self, value: Any) -> list[bytes]:
         check_type(value, self.struct)
         parts = []
         for name, codec in self.fields.items():
@@ -91,7 +95,7 @@ class _StructCodec(Codec):
                 parts.append(codec.encode(getattr(value, name)))
             except InvalidDataError as error:
                 raise self._locate_error(name, error) from None
-        return b"".join(parts)
+        return parts
 
     def decode(self, reader: Reader) -> Any:
         return self.struct(*(codec.decode(reader) for codec in self.fields.values()))
@@ -121,16 +125,20 @@ class _FlaggedStructCodec(_StructCodec):
         """An older release refuses a field that it does not know, even if that is null."""
         return {name: element for name, element in super().to_json(value).items() if element is not None}
 
-    def encode_options(self, value: Any) -> bytes:
-        parts = [self.fields[name].encode(getattr(value, name)) for name in self.optional_names]
-        flags = sum(part[0] << index for index, part in enumerate(parts))
-        flag_bytes = [flags] if flags < 0x80 else [0x80 | flags & 0x7F, flags >> 7]
-        return bytes(flag_bytes) + b"".join(part[1:] for part in parts)
+    def encode_parts(self, value: Any) -> tuple[bytes, bytes]:
+        """Returns the required fields, and then the flags with the optional fields that are present."""
+        # The value is frozen, and a batch is encoded for its limits, its digest and its request.
+        if (cached := vars(check_type(value, self.struct)).get(_PARTS_ATTRIBUTE)) is None:
+            parts = self._encode_fields(value)
+            required, optional = parts[: len(self.required_names)], parts[len(self.required_names) :]
+            flags = sum(part[0] << index for index, part in enumerate(optional))
+            flag_bytes = [flags] if flags < 0x80 else [0x80 | flags & 0x7F, flags >> 7]
+            cached = b"".join(required), bytes(flag_bytes) + b"".join(part[1:] for part in optional)
+            vars(value)[_PARTS_ATTRIBUTE] = cached
+        return cast(tuple[bytes, bytes], cached)
 
     def encode(self, value: Any) -> bytes:
-        encoded = super().encode(value)
-        length = sum(len(self.fields[name].encode(getattr(value, name))) for name in self.optional_names)
-        return encoded[:-length] + self.encode_options(value)
+        return b"".join(self.encode_parts(value))
 
     def decode(self, reader: Reader) -> Any:
         values = [codec.decode(reader) for name, codec in self.fields.items() if name in self.required_names]
@@ -251,9 +259,9 @@ def encode(annotation: Any, value: object) -> bytes:
     return build_codec(annotation).encode(value)
 
 
-def encode_options(value: FlaggedOptions) -> bytes:
-    """Returns the end of the binary form: the flags, and the optional fields that are present."""
-    return cast(_FlaggedStructCodec, build_codec(type(value))).encode_options(value)
+def encode_parts(value: FlaggedOptions) -> tuple[bytes, bytes]:
+    """Splits the binary form before its flags."""
+    return cast(_FlaggedStructCodec, build_codec(type(value))).encode_parts(value)
 
 
 def decode(annotation: type[T], data: bytes) -> T:

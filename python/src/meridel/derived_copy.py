@@ -15,9 +15,9 @@ _DAY_MS = 86_400_000
 _PAGE_LIMIT = 1000
 
 
-def compute_window_ms(batch: Batch) -> range:
-    """Returns the ledger times at which `batch` can be ordered."""
-    start_ms = (batch.date - datetime.date(1970, 1, 1)).days * _DAY_MS
+def compute_window_ms(date: datetime.date) -> range:
+    """Returns the ledger times at which a batch of `date` can be ordered."""
+    start_ms = (date - datetime.date(1970, 1, 1)).days * _DAY_MS
     return range(start_ms - _DAY_MS, start_ms + 6 * _DAY_MS)
 
 
@@ -43,7 +43,7 @@ def search_derived_copy(
     batch: Batch, ledger_size: int, read_page: Callable[[int, int], HistoryPage]
 ) -> int | None:
     """Returns the copy's position. It reads each of `ledger_size` entries that is in the date window."""
-    window_ms, position = compute_window_ms(batch), 0
+    window_ms, position = compute_window_ms(batch.date), 0
 
     def read_time_ms(position: int) -> int:
         return read_page(position, 1).entries[0].time_ms

@@ -10,7 +10,7 @@ from .codec import (
     Variant,
     compute_digest,
     encode,
-    encode_options,
+    encode_parts,
 )
 from .primitives import (
     I16,
@@ -33,6 +33,8 @@ from .primitives import (
     TransactionDigest,
     Uetr,
 )
+
+_EXPIRY_BYTES = 8
 
 
 class SignatureScheme(StrEnum):
@@ -263,16 +265,17 @@ class Batch(FlaggedOptions):
         """Returns the encrypted message if `bank` is its recipient, the creditor of the first transfer."""
         return self.message if self.transfers and self.transfers[0].creditor == bank else None
 
-    def _encode_conditions(self) -> bytes:
-        return encode(U64, self.expires_at_ms) + encode_options(self)
+    def _split_encoding(self) -> tuple[bytes, bytes]:
+        """Returns the content, and the conditions."""
+        required, optional = encode_parts(self)
+        return required[:-_EXPIRY_BYTES], required[-_EXPIRY_BYTES:] + optional
 
     def compute_content_hash(self) -> bytes:
         """Covers every field except the conditions. Equal hashes mean a retry."""
-        content = encode(Batch, self).removesuffix(self._encode_conditions())
-        return compute_digest("meridel/batch-content/1", content)
+        return compute_digest("meridel/batch-content/1", self._split_encoding()[0])
 
     def compute_digest(self) -> bytes:
-        return compute_digest("meridel/batch/1", self.compute_content_hash(), self._encode_conditions())
+        return compute_digest("meridel/batch/1", self.compute_content_hash(), self._split_encoding()[1])
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,7 @@
 """The codecs of the basic types, and their annotations."""
 
 import datetime
+import functools
 import re
 import uuid
 from abc import ABC, abstractmethod
@@ -33,28 +34,30 @@ def _check_pattern(value: object, pattern: str, description: str) -> str:
 
 class Reader:
     def __init__(self, data: bytes) -> None:
-        self._data, self._offset = data, 0
+        self._data, self.offset = data, 0
 
     def read_bytes(self, count: int) -> bytes:
-        self._offset += count
-        check_format(self._offset <= len(self._data), "the binary form is truncated")
-        return self._data[self._offset - count : self._offset]
+        self.offset += count
+        if self.offset > len(self._data):
+            raise InvalidDataError("malformed", "the binary form is truncated")
+        return self._data[self.offset - count : self.offset]
 
     def read_length(self) -> int:
         return int.from_bytes(self.read_bytes(4), "little")
 
     def read_tag(self, variant_count: int) -> int:
         tag = self.read_bytes(1)[0]
-        check_format(tag < variant_count, f"tag {tag} is unknown")
+        if tag >= variant_count:
+            raise InvalidDataError("malformed", f"tag {tag} is unknown")
         return tag
 
     def skip_prefix(self, prefix: bytes) -> bool:
         """Consumes `prefix`, and returns True, if the remaining bytes start with it."""
-        return self._data.startswith(prefix, self._offset) and bool(self.read_bytes(len(prefix)))
+        return self._data.startswith(prefix, self.offset) and bool(self.read_bytes(len(prefix)))
 
     def read_to_end(self, codec: "Codec") -> Any:
         value = codec.decode(self)
-        check_format(self._offset == len(self._data), "the binary form has trailing bytes")
+        check_format(self.offset == len(self._data), "the binary form has trailing bytes")
         return value
 
 
@@ -151,11 +154,21 @@ class ByteStringCodec(Codec):
         return bytes.fromhex(_check_pattern(value, "[0-9a-f]*", "lower-case hexadecimal digits"))
 
 
+@functools.lru_cache(maxsize=MAX_VOTER_COUNT)
+def _encode_bank_id(text: str) -> bytes:
+    description = "an upper-case BIC8, or a BIC11 that does not end in XXX"
+    _check_pattern(text, "[A-Z0-9]{8}((?!XXX)[A-Z0-9]{3})?", description)
+    return bytes([len(text)]) + text.encode()
+
+
+@functools.lru_cache(maxsize=256)
+def _encode_currency(text: str) -> bytes:
+    return _check_pattern(text, "[A-Z]{3}", "three upper-case letters").encode()
+
+
 class BankIdCodec(Codec):
     def encode(self, value: Any) -> bytes:
-        description = "an upper-case BIC8, or a BIC11 that does not end in XXX"
-        text = _check_pattern(value, "[A-Z0-9]{8}((?!XXX)[A-Z0-9]{3})?", description)
-        return bytes([len(text)]) + text.encode()
+        return _encode_bank_id(check_type(value, str))
 
     def decode(self, reader: Reader) -> Any:
         return self.from_json(reader.read_bytes(reader.read_bytes(1)[0]).decode("latin-1"))
@@ -163,7 +176,7 @@ class BankIdCodec(Codec):
 
 class CurrencyCodec(Codec):
     def encode(self, value: Any) -> bytes:
-        return _check_pattern(value, "[A-Z]{3}", "three upper-case letters").encode()
+        return _encode_currency(check_type(value, str))
 
     def decode(self, reader: Reader) -> Any:
         return self.from_json(reader.read_bytes(3).decode("latin-1"))

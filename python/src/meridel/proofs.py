@@ -3,10 +3,12 @@
 import itertools
 
 from . import merkle
-from .codec import compute_digest, encode
+from .codec import build_codec, compute_digest, encode
 from .errors import require
 from .formats import (
     BankAccounts,
+    BatchEntry,
+    BatchResult,
     Certificate,
     Entry,
     Genesis,
@@ -17,24 +19,53 @@ from .formats import (
     ReadQuery,
     Receipt,
     ReceiptFile,
+    SignedBatch,
 )
 from .membership import EpochChain, Membership
+from .primitives import U64, Hash, Reader
+
+_U64_CODEC, _PATH_CODEC = build_codec(U64), build_codec(tuple[Hash, ...])
+# An entry's epoch and time precede its body.
+_ENTRY_BODY_OFFSET = 16
+_BATCH_ENTRY_TAG = b"\0"
 
 
 def check_proof(condition: object, message: str) -> None:
     require(condition, "invalid_proof", message)
 
 
-def _hash_entry(entry: Entry, certificate: Certificate) -> bytes:
+def _hash_entry(entry: Entry, certificate: Certificate, encoded: bytes | None = None) -> bytes:
     epoch = certificate.header.epoch
     check_proof(entry.epoch == epoch, f"the entry is of epoch {entry.epoch}, but the certificate of {epoch}")
-    return merkle.hash_leaf(encode(Entry, entry))
+    return merkle.hash_leaf(encoded or encode(Entry, entry))
 
 
 def verify_receipt(receipt: Receipt, membership: Membership) -> None:
     membership.verify_commit(receipt.certificate)
+    _verify_inclusion(receipt, _hash_entry(receipt.entry, receipt.certificate))
+
+
+def decode_receipt(data: bytes, certificate: Certificate, signed: SignedBatch, encoded: bytes) -> Receipt:
+    """Decodes a position, an entry and its path, and verifies them against the verified `certificate`.
+
+    If the entry holds the bytes `encoded`, its batch is `signed`, which saves decoding the transfers.
+    """
+    reader = Reader(data)
+    position, start = _U64_CODEC.decode(reader), reader.offset
+    if data.startswith(_BATCH_ENTRY_TAG + encoded, start + _ENTRY_BODY_OFFSET):
+        epoch, time_ms = _U64_CODEC.decode(reader), _U64_CODEC.decode(reader)
+        reader.read_bytes(len(_BATCH_ENTRY_TAG) + len(encoded))
+        entry = Entry(epoch, time_ms, BatchEntry(signed, build_codec(BatchResult).decode(reader)))
+    else:
+        entry = build_codec(Entry).decode(reader)
+    leaf_hash = _hash_entry(entry, certificate, data[start : reader.offset])
+    receipt = Receipt(position, entry, reader.read_to_end(_PATH_CODEC), certificate)
+    _verify_inclusion(receipt, leaf_hash)
+    return receipt
+
+
+def _verify_inclusion(receipt: Receipt, leaf_hash: bytes) -> None:
     ledger = receipt.certificate.header.ledger
-    leaf_hash = _hash_entry(receipt.entry, receipt.certificate)
     root = merkle.compute_path_root(leaf_hash, receipt.position, ledger.size, receipt.path)
     check_proof(
         root == ledger.history_root,

@@ -67,9 +67,13 @@ class Node:
     Without `bearer_token`, the client loads its access key into the context, so share it only within a bank.
     """
 
+    stream_address: str | None = None
+    """`host:port` of the binary stream. Without it, `submit_batches` sends one batch at a time."""
+
     @classmethod
     def from_member(cls, member: Member) -> "Node":
-        return cls(member.bank, member.addresses.http, member.transport_key.key)
+        addresses = member.addresses
+        return cls(member.bank, addresses.http, member.transport_key.key, stream_address=addresses.stream)
 
 
 def is_loopback(host: str) -> bool:
@@ -161,6 +165,12 @@ class Session:
             self._is_verifying = False
             self._verification_lock.release()
 
+    def open_connection(self, stack: contextlib.ExitStack) -> socket.socket:
+        try:
+            return self._connect(stack)
+        except (OSError, ValueError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+            raise UnreachableError("unavailable", f"{self.node.address}: {error!r:.200}") from error
+
     def _connect(self, stack: contextlib.ExitStack) -> socket.socket:
         host, _, port = self.node.address.rpartition(":")
         host = host.strip("[]")
@@ -224,23 +234,15 @@ class Session:
         headers = {"Host": self.node.address, "Content-Type": "application/json", "Connection": "close"}
         if self.node.bearer_token is not None:
             headers["Authorization"] = f"Bearer {self.node.bearer_token.strip()}"
-        error_type: type[NodeError] = UnreachableError
         try:
             with contextlib.ExitStack() as stack:
                 connection = http.client.HTTPConnection("")
-                connection.sock = self._connect(stack)
-                error_type = NodeError
+                connection.sock = self.open_connection(stack)
                 connection.request("GET" if body is None else "POST", path, body, headers)
                 response = stack.enter_context(connection.getresponse())
                 content = _read_body(response)
-        except (
-            OSError,
-            ValueError,
-            http.client.HTTPException,
-            UnsupportedAlgorithm,
-            x509.InvalidVersion,
-        ) as error:
-            raise error_type("unavailable", f"{self.node.address}: {error!r:.200}") from error
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            raise NodeError("unavailable", f"{self.node.address}: {error!r:.200}") from error
         if len(content) > MAX_RESPONSE_BYTES:
             raise NodeError("unavailable", f"the answer exceeds {MAX_RESPONSE_BYTES} bytes")
         if response.status != http.HTTPStatus.OK:

@@ -7,7 +7,7 @@ from collections.abc import Hashable, Sequence
 from pathlib import Path
 
 from .codec import compute_digest, encode, parse_json
-from .errors import require
+from .errors import InvalidDataError, require
 from .formats import (
     Batch,
     Cancellation,
@@ -182,10 +182,14 @@ def validate_batch(batch: Batch) -> None:
         message = f"transaction_ids has {digest_count} digests, expected {transfer_count}"
         require(digest_count == transfer_count, "malformed", message)
     for index, transfer in enumerate(batch.transfers):
-        message = f"transfers[{index}].amount is {transfer.amount}, expected 1 to {MAX_AMOUNT} minor units"
-        require(1 <= transfer.amount <= MAX_AMOUNT, "invalid_amount", message)
-        message = f"transfers[{index}].reference exceeds {MAX_REFERENCE_BYTES} bytes"
-        require(len((transfer.reference or "").encode()) <= MAX_REFERENCE_BYTES, "invalid_reference", message)
+        if not 1 <= transfer.amount <= MAX_AMOUNT:
+            message = (
+                f"transfers[{index}].amount is {transfer.amount}, expected 1 to {MAX_AMOUNT} minor units"
+            )
+            raise InvalidDataError("invalid_amount", message)
+        if len((transfer.reference or "").encode()) > MAX_REFERENCE_BYTES:
+            message = f"transfers[{index}].reference exceeds {MAX_REFERENCE_BYTES} bytes"
+            raise InvalidDataError("invalid_reference", message)
 
 
 def sign_batch(batch: Batch, payment_key: PaymentKey) -> SignedBatch:
