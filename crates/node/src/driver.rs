@@ -242,7 +242,7 @@ impl Driver {
                 }
                 (Output::Verify(job), _) => {
                     let sender = self.verification_sender.clone();
-                    pool.submit_job(move || _ = sender.send(job.run()));
+                    pool.submit_verification(job, move |result| _ = sender.send(result));
                 }
                 (Output::Execute(job), _) => executor
                     .as_ref()

@@ -2,6 +2,8 @@
 
 use std::{io, thread};
 
+use meridel_replica::{VerificationJob, VerificationResult};
+
 /// More would only compete with the ordering thread for memory bandwidth.
 const MAX_THREAD_COUNT: usize = 6;
 
@@ -23,6 +25,16 @@ impl Pool {
                 .spawn(move || receiver.iter().for_each(|job| job()))?;
         }
         Ok(Self { jobs })
+    }
+
+    /// A large job spreads over the threads.
+    pub fn submit_verification(
+        &self,
+        job: VerificationJob,
+        deliver: impl Fn(VerificationResult) + Clone + Send + 'static,
+    ) {
+        let pool = self.clone();
+        self.submit_job(move || job.run_in_parts(|part| pool.submit_job(part), deliver));
     }
 
     pub fn submit_job(&self, job: impl FnOnce() + Send + 'static) {

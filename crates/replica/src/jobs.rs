@@ -10,6 +10,9 @@ use crate::{
     },
 };
 
+/// The batches in a part of a job. As many signatures share one field inversion.
+const PART_LENGTH: usize = 64;
+
 #[derive(Clone, Debug)]
 pub(crate) enum Job {
     Lanes(lanes::VerificationJob),
@@ -35,6 +38,26 @@ impl From<Job> for VerificationJob {
 }
 
 impl VerificationJob {
+    /// Runs a part of the job, and gives the other parts to `spawn`. The last one to end calls `deliver`.
+    pub fn run_in_parts(
+        self,
+        spawn: impl Fn(Box<dyn FnOnce() + Send>),
+        deliver: impl Fn(VerificationResult) + Clone + Send + 'static,
+    ) {
+        let Job::Lanes(job) = self.0 else { return deliver(self.run()) };
+        let mut tasks = job.split(PART_LENGTH).into_iter().map(|part| {
+            let deliver = deliver.clone();
+            move || {
+                part.run()
+                    .into_iter()
+                    .for_each(|result| deliver(VerificationResult(JobResult::Lanes(result))))
+            }
+        });
+        let first_task = tasks.next();
+        tasks.for_each(|task| spawn(Box::new(task)));
+        first_task.into_iter().for_each(|task| task());
+    }
+
     pub fn run(self) -> VerificationResult {
         VerificationResult(match self.0 {
             Job::Lanes(job) => JobResult::Lanes(job.run()),
