@@ -4,8 +4,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json, Router,
-    extract::{Path, Query, Request as HttpRequest, State},
-    http::header::CONTENT_TYPE,
+    body::Bytes,
+    extract::{FromRequest, Path, Query, Request as HttpRequest, State},
+    http::{HeaderValue, header::CONTENT_TYPE},
     middleware::{self, Next},
     response::{IntoResponse, Response as HttpResponse},
     routing::{get, post},
@@ -33,6 +34,8 @@ use crate::{
 
 /// JSON is up to four times as large as the binary form.
 const MAX_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
+/// A small batch, its path, and the certificate of 31 voters, in JSON.
+const USUAL_RECEIPT_BYTES: usize = 8 << 10;
 const DEFAULT_HISTORY_LIMIT: u32 = 100;
 /// With the stall threshold and the console's refresh interval, this shows a stall of an idle ledger within 10 s.
 const MAX_IDLE_MS: u64 = 1500;
@@ -79,10 +82,6 @@ pub(crate) fn build_router(shared: Arc<Shared>) -> Router {
     let require_role = |role| middleware::from_fn_with_state((Arc::clone(&shared), role), authorize);
     let client_routes = Router::new()
         .route(
-            "/v1/batches",
-            post(|caller, body| post_json(caller, body, |batch| Request::Submit(Item::Batch(batch)))),
-        )
-        .route(
             "/v1/proofs",
             post(|caller, body| post_json(caller, body, |proof| Request::Submit(Item::Proof(proof)))),
         )
@@ -125,23 +124,44 @@ pub(crate) fn build_router(shared: Arc<Shared>) -> Router {
         .merge(client_routes)
         .merge(operator_routes)
         .layer(middleware::map_response_with_state(Arc::clone(&shared), count_error))
+        .route("/v1/batches", post(submit_batch))
         .with_state(shared)
+}
+
+/// Calls what the layers of the other client routes do, because each layer costs several allocations.
+async fn submit_batch(State(shared): State<Arc<Shared>>, request: HttpRequest) -> HttpResponse {
+    let result = async {
+        let caller = authorize_caller(&shared, Role::Client, &request)?;
+        let body = Body::from_request(refuse_query(request).await?, &()).await?;
+        post_json(Extension(caller), body, |batch| Request::Submit(Item::Batch(batch))).await
+    };
+    let response = result.await.into_response();
+    count_error(State(shared), response).await
 }
 
 /// Runs before the body is read. It checks the access key at each request, since an epoch can
 /// replace the key of an open connection.
-async fn authorize(
-    State((shared, required_role)): State<(Arc<Shared>, Role)>,
-    Extension(connection): Extension<ConnectionInfo>,
-    mut request: HttpRequest,
-    next: Next,
-) -> HttpResult {
+fn authorize_caller(
+    shared: &Arc<Shared>,
+    required_role: Role,
+    request: &HttpRequest,
+) -> Result<Caller, Error> {
+    let connection: &ConnectionInfo = request.extensions().get().expect("HttpServer adds the extension");
     let token = find_bearer_token(request.headers()).map(TokenDigest::new);
     let is_forwarded = PROXY_HEADERS.iter().any(|name| request.headers().contains_key(*name));
     let credentials =
         Credentials { is_tls: connection.is_tls, is_forwarded, key: connection.client_key, token };
     shared.authorize_connection(&connection.permit, &credentials, required_role)?;
-    request.extensions_mut().insert(Caller { shared, connection, credentials });
+    Ok(Caller { shared: Arc::clone(shared), connection: connection.clone(), credentials })
+}
+
+async fn authorize(
+    State((shared, required_role)): State<(Arc<Shared>, Role)>,
+    mut request: HttpRequest,
+    next: Next,
+) -> HttpResult {
+    let caller = authorize_caller(&shared, required_role, &request)?;
+    request.extensions_mut().insert(caller);
     Ok(next.run(request).await)
 }
 
@@ -190,7 +210,12 @@ impl Caller {
 fn convert_response(response: Response) -> HttpResult {
     Ok(match response {
         Response::Error(error) => return Err(error.into()),
-        Response::Receipt(receipt) => Json(receipt).into_response(),
+        Response::Receipt(receipt) => {
+            let mut body = Vec::with_capacity(USUAL_RECEIPT_BYTES);
+            serde_json::to_writer(&mut body, &receipt).expect("a receipt has only string keys");
+            ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Bytes::from(body))
+                .into_response()
+        }
         Response::Read(proof) => Json(proof).into_response(),
         Response::History(page) => Json(page).into_response(),
         Response::EpochLinks(links) => Json(links).into_response(),

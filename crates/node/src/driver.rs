@@ -27,7 +27,7 @@ use crate::{
     client_stage::ClientStage,
     clock::{Clock, read_thread_cpu_us},
     executor::Executor,
-    load_monitor::LoadMonitor,
+    load_monitor::{LoadMonitor, Usage},
     pool::Pool,
 };
 
@@ -145,7 +145,10 @@ impl Driver {
     /// Gives the network the thread that suits the load. Returns true under load, if it has its own thread.
     fn move_network(&mut self, now_us: u64) -> bool {
         let Some(threads) = &self.parts.threads else { return false };
-        let is_loaded = self.load.update_load(now_us, read_thread_cpu_us);
+        let is_loaded = self.load.update_load(now_us, || {
+            let counters = self.parts.network.get_counters();
+            Usage { cpu_us: read_thread_cpu_us(), peer_bytes: counters.bytes_sent + counters.bytes_received }
+        });
         if is_loaded || threads.is_network_pinned {
             self.parts.network.move_to_thread(&threads.network.runtime);
         } else {
