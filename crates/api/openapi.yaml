@@ -252,6 +252,7 @@ components:
         cancellation: { $ref: "#/components/schemas/Cancellation" }
         utc_offset_minutes: { type: integer, minimum: -720, maximum: 840 }
         message: { type: string, pattern: "^([0-9a-f]{2})*$", description: Encrypted for the creditor of the first transfer }
+        signer: { $ref: "#/components/schemas/BatchSigner" }
     Cancellation:
       type: object
       additionalProperties: false
@@ -267,6 +268,13 @@ components:
               key: { type: string, pattern: "^[0-9a-f]{32}$" }
               first_date: { $ref: "#/components/schemas/Date" }
               last_date: { $ref: "#/components/schemas/Date" }
+    BatchSigner:
+      type: object
+      additionalProperties: false
+      required: [id, requires_streak]
+      properties:
+        id: { type: integer, minimum: 0 }
+        requires_streak: { type: boolean }
     ChainLink:
       type: object
       additionalProperties: false

@@ -255,6 +255,7 @@ impl Ledger {
         batch
             .history_check
             .map_or(Ok(()), |check| self.validate_history_check(batch.debtor, check, time_ms))?;
+        self.rules.get_state().map_or(Ok(()), |state| state.extension.streaks.check_batch(batch))?;
         if self.is_halted() || self.is_closing() {
             return Err(Unorderable::Deferred);
         }

@@ -19,6 +19,7 @@ mod policy;
 mod rules;
 mod shared_tree;
 mod state;
+mod streaks;
 mod time_resets;
 mod verification_cache;
 mod workers;

@@ -19,6 +19,7 @@ use crate::{
     journals::Journals,
     policy::Policy,
     shared_tree::{SharedMap, SharedTree},
+    streaks::Streaks,
     time_resets::TimeReset,
 };
 
@@ -57,14 +58,15 @@ pub(crate) struct Extension {
     epoch_version: u8,
     pub cancellations: Hashed<Cancellations>,
     pub unfreeze_counts: Hashed<UnfreezeCounts>,
+    pub streaks: Hashed<Streaks>,
 }
 
 impl Extension {
     fn compute_hash(&self) -> Hash {
-        let Self { epoch_version, cancellations, unfreeze_counts } = self;
+        let Self { epoch_version, cancellations, unfreeze_counts, streaks } = self;
         Hash::digest_value(
             "meridel/rules-extension/1",
-            &(epoch_version, cancellations.get_hash(), unfreeze_counts.get_hash()),
+            &(epoch_version, cancellations.get_hash(), unfreeze_counts.get_hash(), streaks.get_hash()),
         )
     }
 
@@ -164,6 +166,7 @@ impl State {
             let sender = Arc::make_mut(&mut self.senders).edit_value(batch.debtor);
             sender.last_link_numbers[usize::from(link.is_urgent)] = Some(link.number);
         }
+        self.extension.streaks.record_batch(batch, position);
         (self.usages.get_length()..=member_index).for_each(|_| self.usages.push(Usage::default()));
         self.usages[member_index].charge_batch(batch, result, time_ms);
         self.last_batch_ms = time_ms;
@@ -265,6 +268,7 @@ fn is_item_supported(rule_set: RuleSet, item: &Item) -> bool {
             (rule_set.has_cancellations
                 || (batch.cancellation.is_none() && batch.utc_offset_minutes.is_none()))
                 && (rule_set.has_messages || batch.message.is_none())
+                && (rule_set.has_streaks || batch.signer.is_none())
                 && (rule_set.has_sender_state
                     || (batch.transaction_ids.is_none()
                         && batch.withdrawal.is_none()

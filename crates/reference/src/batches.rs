@@ -43,6 +43,7 @@ impl Reference {
             && (rule_set.has_cancellations
                 || (batch.cancellation.is_none() && batch.utc_offset_minutes.is_none()))
             && (rule_set.has_messages || batch.message.is_none())
+            && (rule_set.has_streaks || batch.signer.is_none())
             && (rule_set.has_sender_state
                 || (batch.transaction_ids.is_none()
                     && batch.withdrawal.is_none()
@@ -172,6 +173,19 @@ impl Reference {
         findings.record_if(self.is_allowance_used_up(debtor, time_ms), Event::AllowanceUsedUp);
         let is_due = batch.not_before_ms.is_none_or(|not_before_ms| not_before_ms <= time_ms);
         require!(findings, is_due, LedgerTime, "position {position} is ordered before its not_before_ms");
+        let signer_id = batch.signer.map(|signer| signer.id);
+        let (last_id, start) = self.streaks.entry(debtor).or_default();
+        let is_in_streak =
+            *last_id == signer_id && batch.history_check.is_some_and(|check| *start <= check.ledger_size);
+        require!(
+            findings,
+            is_in_streak || batch.signer.is_none_or(|signer| !signer.requires_streak),
+            Admission,
+            "position {position} requires a streak that has ended"
+        );
+        if *last_id != signer_id {
+            (*last_id, *start) = (signer_id, position);
+        }
         if let Some(link) = batch.chain_link {
             let last_number = self.last_link_numbers.insert((debtor, link.is_urgent), link.number);
             let is_linked =

@@ -76,6 +76,8 @@ pub struct Reference {
     cancelled_batches: BTreeMap<(BankId, CancellationKey), Vec<CancelledBatch>>,
     /// By debtor and `ChainLink::is_urgent`.
     last_link_numbers: BTreeMap<(BankId, bool), u64>,
+    /// Each debtor's last batches with one signer: its id, and the position of the first.
+    streaks: BTreeMap<BankId, (Option<u64>, u64)>,
     /// The ledger time at which rules 1 ended.
     upgrade_time_ms: u64,
     /// The times from which motions have turned ledger time back.
@@ -116,6 +118,7 @@ impl Reference {
             min_check_sizes: BTreeMap::new(),
             cancelled_batches: BTreeMap::new(),
             last_link_numbers: BTreeMap::new(),
+            streaks: BTreeMap::new(),
             upgrade_time_ms: 0,
             reset_origins: BTreeSet::new(),
             retired_keys: Vec::new(),

@@ -233,6 +233,34 @@ fn a_history_check_ends_with_its_day_and_with_a_reset() {
 }
 
 #[test]
+fn a_batch_that_requires_a_streak_follows_only_its_signer_since_its_check() {
+    let pay_signed = |history: &mut History, id, required_size: Option<u64>| {
+        history.pay_with(0, &[(1, Settled)], |batch| {
+            batch.history_check =
+                required_size.map(|ledger_size| HistoryCheck { ledger_size, date: batch.date });
+            batch.signer = Some(BatchSigner { id, requires_streak: required_size.is_some() });
+            batch.transfers[0].uetr = None;
+        })
+    };
+    assert_eq!(pay_signed(&mut History::new(3), 7, None), [Rule::Admission]);
+    let mut history = History::new(4);
+    for (id, required_size, is_valid) in [
+        (7, Some(0), false),
+        (7, Some(0), true),
+        (8, Some(2), false),
+        (7, None, true),
+        (7, Some(2), false),
+        (7, Some(3), true),
+    ] {
+        assert_eq!(
+            pay_signed(&mut history, id, required_size).is_empty(),
+            is_valid,
+            "{id} {required_size:?}"
+        );
+    }
+}
+
+#[test]
 fn a_motion_of_version_1_does_not_expire_before_the_upgrade() {
     let (mut history, from_ms) = (History::new(1), TEST_TIME_MS + DAY_MS);
     history.time_ms = from_ms;

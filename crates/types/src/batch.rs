@@ -106,6 +106,14 @@ define_formats! {
         pub min_previous: Option<u64>,
     }
 
+    /// One of the debtor's programs. The debtor's last batches with one `id` are its streak.
+    #[derive(Copy)]
+    pub struct BatchSigner {
+        pub id: u64,
+        /// Whether each of the debtor's batches from the position `history_check.ledger_size` on must have this `id`.
+        pub requires_streak: bool,
+    }
+
     /// A file that only its recipient can read. See docs/formats.md#delivered-messages.
     #[serde(transparent)]
     pub struct SealedMessage(#[serde(with = "crate::encoding::hex_text")] pub Vec<u8>);
@@ -156,6 +164,8 @@ pub struct Batch {
     /// For the creditor of the first transfer. It affects no outcome.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub message: Option<SealedMessage>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signer: Option<BatchSigner>,
 }
 
 /// Defines the encoding of the conditions from the list of the optional ones, which is in the order of
@@ -195,7 +205,8 @@ define_conditions!(
     chain_link,
     cancellation,
     utc_offset_minutes,
-    message
+    message,
+    signer
 );
 
 impl BorshSerialize for Batch {
@@ -247,6 +258,7 @@ impl Batch {
             cancellation: None,
             utc_offset_minutes: None,
             message: None,
+            signer: None,
         }
     }
 

@@ -37,6 +37,8 @@ pub struct RuleSet {
     pub has_controls: bool,
     /// The condition `message`.
     pub has_messages: bool,
+    /// The condition `signer`, and the state that it needs.
+    pub has_streaks: bool,
 }
 
 impl RuleSet {
@@ -59,6 +61,7 @@ impl RuleSet {
             has_cancellations: version >= 4,
             has_controls: version >= 4,
             has_messages: version >= 4,
+            has_streaks: version >= 4,
         }
     }
 }

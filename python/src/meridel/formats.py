@@ -223,6 +223,14 @@ class ChainLink:
 
 
 @dataclass(frozen=True)
+class BatchSigner:
+    """Names a gateway, which can require that no other client of its bank has paid since its history check."""
+
+    id: U64
+    requires_streak: bool
+
+
+@dataclass(frozen=True)
 class CancelledBatch:
     """Names the batches with `key` whose date is from `first_date` to `last_date`."""
 
@@ -260,6 +268,7 @@ class Batch(FlaggedOptions):
     cancellation: Cancellation | None = None
     utc_offset_minutes: I16 | None = None
     message: ByteString | None = None
+    signer: BatchSigner | None = None
 
     def find_message(self, bank: str) -> bytes | None:
         """Returns the encrypted message if `bank` is its recipient, the creditor of the first transfer."""

@@ -96,6 +96,7 @@ fn generate_valid_cases() -> Vec<Value> {
         },
         Batch { not_before_ms: Some(1), utc_offset_minutes: Some(-300), ..plain.clone() },
         Batch { message: Some(SealedMessage(vec![1, 2, 255])), ..plain.clone() },
+        Batch { signer: Some(BatchSigner { id: 1 << 51, requires_streak: true }), ..plain.clone() },
         plain,
     ] {
         let signed = variant.sign(&consortium.secrets[1].payment_key);
