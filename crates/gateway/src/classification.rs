@@ -1,12 +1,17 @@
 //! The table of docs/payment-files.md: what a new message is, beside those that are held, pending or settled.
 
-use std::{collections::HashMap, fmt};
+use std::fmt;
 
+use foldhash::HashMap;
 use meridel_iso20022::Reason;
-use meridel_types::{DAY_MS, normalize_batch_id};
+use meridel_types::{BankId, Currency, DAY_MS, Date, Uetr, normalize_batch_id};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::identity::{BatchContent, Digest, Identity, SimilarPolicy, TransferKey};
+
+/// Up to this many transfers with one identifier are compared one by one.
+pub(crate) const MAX_SCANNED_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Status {
@@ -246,20 +251,116 @@ impl TransferKey {
     }
 }
 
-fn list_matches(message: &Identity, known: &Known) -> Vec<(Duplicate, Relation, Status)> {
-    let (mut earlier, mut matches) = (HashMap::<_, Vec<&TransferKey>>::new(), Vec::new());
-    for (transfer_index, (key, _)) in message.transfers.iter().enumerate() {
-        let list_candidates = |identifier| {
-            let others = known.transfers.get(&identifier).into_iter().flatten();
-            let own = earlier.get(&identifier).into_iter().flatten();
-            let own = own.map(|&key| (key, &message.batch_id, Status::SameMessage));
-            others.map(|other| (&other.key, &other.batch_id, other.status)).chain(own)
+/// A known transfer, its batch id and its status.
+type Match<'a> = (&'a TransferKey, &'a String, Status);
+
+/// A class of the transfers with one identifier. Within a class that a new transfer selects,
+/// [`compare_transfers`] finds no closer relation than that of the first, apart from those of narrower classes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum TransferClass {
+    UetrAndTerms(Option<Uetr>, Option<(BankId, Currency, u64)>),
+    Uetr(Option<Uetr>),
+    ReferenceAndDate(Option<Digest>, Option<Date>),
+    Reference(Option<Digest>),
+    Date(Option<Date>),
+    Any,
+}
+
+impl TransferKey {
+    /// Returns the classes that a known transfer is in.
+    pub fn list_classes(&self) -> [TransferClass; 6] {
+        use TransferClass::*;
+        let &Self { uetr, terms, reference, value_date, .. } = self;
+        [
+            UetrAndTerms(uetr, terms),
+            Uetr(uetr),
+            ReferenceAndDate(reference, value_date),
+            Reference(reference),
+            Date(value_date),
+            Any,
+        ]
+    }
+
+    /// Returns the classes of the known transfers that can be related to a new one.
+    pub fn select_classes(&self, policy: SimilarPolicy) -> impl Iterator<Item = TransferClass> + use<> {
+        use TransferClass::*;
+        let [payment, uetr, both, reference, date, any] = self.list_classes();
+        let (by_date, by_reference) = (policy != SimilarPolicy::Allow, policy == SimilarPolicy::Refuse);
+        let is_unknown = (by_date && self.value_date.is_none()) || (by_reference && self.reference.is_none());
+        [
+            (payment, true),
+            (uetr, true),
+            (both, true),
+            (date, by_date),
+            (Date(None), by_date),
+            (reference, by_reference),
+            (Reference(None), by_reference),
+            (any, is_unknown),
+        ]
+        .into_iter()
+        .filter_map(|(class, is_selected)| is_selected.then_some(class))
+    }
+}
+
+/// The transfers with one identifier. A long list is searched by class, since files may repeat one transaction id.
+#[derive(Default)]
+struct Candidates<'a> {
+    matches: SmallVec<[Match<'a>; 1]>,
+    /// The index of the first, by class and by `[is_ordered, has_own_uetr]`. A short list has none.
+    first_indexes: HashMap<(TransferClass, [bool; 2]), usize>,
+}
+
+impl<'a> Candidates<'a> {
+    fn push(&mut self, candidate: Match<'a>) {
+        self.matches.push(candidate);
+        let start = match self.matches.len() - 1 {
+            ..MAX_SCANNED_COUNT => return,
+            MAX_SCANNED_COUNT => 0,
+            last => last,
         };
+        for (index, (key, _, status)) in self.matches.iter().enumerate().skip(start) {
+            for class in key.list_classes() {
+                self.first_indexes
+                    .entry((class, [matches!(status, Status::Ordered { .. }), key.has_own_uetr]))
+                    .or_insert(index);
+            }
+        }
+    }
+
+    /// Returns a part of the list, in its order, that has the closest match of `key`.
+    fn select_matches(
+        &self,
+        key: &TransferKey,
+        policy: SimilarPolicy,
+    ) -> impl Iterator<Item = Match<'a>> + use<'_, 'a> {
+        let mut indexes = SmallVec::<[usize; MAX_SCANNED_COUNT]>::new();
+        if self.first_indexes.is_empty() {
+            indexes.extend(0..self.matches.len());
+        } else {
+            let classes = key.select_classes(policy).flat_map(|class| {
+                [[false, false], [false, true], [true, false], [true, true]].map(|flags| (class, flags))
+            });
+            indexes.extend(classes.filter_map(|class| self.first_indexes.get(&class).copied()));
+            indexes.sort_unstable();
+        }
+        indexes.into_iter().map(|index| self.matches[index])
+    }
+}
+
+fn list_matches(message: &Identity, known: &Known) -> Vec<(Duplicate, Relation, Status)> {
+    // By identifier: the known transfers, then the earlier ones of the message.
+    let (mut lists, mut matches) = (HashMap::<Identifier, Candidates>::default(), Vec::new());
+    for (identifier, others) in known.transfers.iter().filter(|(_, others)| !others.is_empty()) {
+        let list = lists.entry(*identifier).or_default();
+        others.iter().for_each(|other| list.push((&other.key, &other.batch_id, other.status)));
+    }
+    for (transfer_index, (key, _)) in message.transfers.iter().enumerate() {
         let compare = |(other, batch_id, status)| {
             Some((compare_transfers(key, other, message.similar_policy)?, batch_id, status))
         };
-        let candidates = key.list_related_identifiers().flat_map(list_candidates).filter_map(compare);
-        let best = candidates
+        let best = (key.list_related_identifiers().filter_map(|identifier| lists.get(&identifier)))
+            .flat_map(|list| list.select_matches(key, message.similar_policy))
+            .filter_map(compare)
             .min_by_key(|&(relation, _, status)| (relation, !matches!(status, Status::Ordered { .. })));
         if let Some((relation, batch_id, status)) = best {
             let (reason, subject) = match (relation, status) {
@@ -272,8 +373,9 @@ fn list_matches(message: &Identity, known: &Known) -> Vec<(Duplicate, Relation, 
             matches.push((Duplicate { transfer_index, reason, detail }, relation, status));
         }
         // A malformed message is refused for its own cause, unless another message has its identifiers.
-        if message.content.is_some() {
-            key.list_identifiers().for_each(|identifier| earlier.entry(identifier).or_default().push(key));
+        if message.content.is_some() && transfer_index + 1 < message.transfers.len() {
+            let own = (key, &message.batch_id, Status::SameMessage);
+            key.list_identifiers().for_each(|identifier| lists.entry(identifier).or_default().push(own));
         }
     }
     matches

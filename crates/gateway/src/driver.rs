@@ -195,6 +195,13 @@ impl Driver {
                 };
                 let receipt = send_batch(signed).await?;
                 let EntryBody::Batch { batch, .. } = &receipt.entry.body else { return Ok(None) };
+                // The ledger answers a copy of an entry before it tests the streak. The fresh check must see that entry.
+                if attempt
+                    .streak
+                    .is_some_and(|streak| batch.signer.is_none_or(|signer| signer.id != streak.signer_id))
+                {
+                    return Ok(None);
+                }
                 // Another client has used the id since the check. The table tells whether for this payment.
                 let is_foreign =
                     is_conflict(&receipt.entry) || batch.not_before_ms != payment.batch.not_before_ms;
@@ -289,6 +296,7 @@ impl Driver {
                 ledger,
                 expires_at_ms,
                 has_key: false,
+                streak: None,
             };
             let verdict = self.journal.check_payment(attempt.clone()).await?;
             // Nodes would keep a copy until the halt ends. If it has expired by then, it uses up the id.

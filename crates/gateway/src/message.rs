@@ -168,6 +168,14 @@ impl Payment {
         }
     }
 
+    /// Returns about the size of its signed batch, with the conditions and a digest for each transfer.
+    pub(crate) fn estimate_batch_bytes(&self) -> usize {
+        let count_bytes = |transfer: &Transfer| 56 + transfer.reference.as_ref().map_or(0, String::len);
+        // The length of a delivered file is not in memory. This is that of a usual one.
+        let message_bytes = if self.delivery.is_some() { 2 << 10 } else { 0 };
+        300 + message_bytes + self.batch.transfers.iter().map(count_bytes).sum::<usize>()
+    }
+
     pub(crate) fn get_token_name(&self) -> Option<&str> {
         self.origin.as_ref().map(|origin| origin.token.as_str())
     }

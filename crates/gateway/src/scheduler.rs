@@ -23,10 +23,15 @@ use crate::{
     result::PaymentResult,
 };
 
-/// Bound the payments of one priority that are being sent, so that those which wait for a predecessor
-/// cannot fill a node, and an urgent payment finds little ahead of it on the links.
-const MAX_ACTIVE_PAYMENT_COUNT: usize = 1024;
-const MAX_ACTIVE_TRANSFER_COUNT: usize = 20_000;
+/// Bounds the batches of one priority that are being sent, so that those which wait for a predecessor cannot
+/// fill a node, and an urgent payment finds little ahead of it on the links. It is about 5,000 single transfers.
+const MAX_ACTIVE_BYTES: usize = 2 << 20;
+/// A round checks this much of the payments that are not due yet, after all others.
+const MAX_EARLY_BYTES: usize = 256 << 10;
+/// Bounds one operation of the journal.
+const MAX_ORDINARY_COUNT: usize = 1024;
+/// Ledger time is at most this far past that of a read that is still in use, unless a leader's clock jumps.
+const TIME_MARGIN_MS: u64 = 5000;
 /// A held payment is checked daily, so that it meets a copy from another journal before the index forgets that.
 pub(crate) const MAX_HOLD_STEP_MS: u64 = meridel_types::DAY_MS;
 
@@ -55,6 +60,13 @@ pub(crate) struct Load {
 }
 
 impl Load {
+    fn combine(self, other: Self) -> Self {
+        Self {
+            payment_count: self.payment_count + other.payment_count,
+            transfer_count: self.transfer_count + other.transfer_count,
+        }
+    }
+
     fn add_payment(&mut self, payment: &Payment) {
         self.payment_count += 1;
         self.transfer_count += payment.batch.transfers.len();
@@ -92,6 +104,8 @@ pub(crate) struct Hold {
 enum Stage {
     /// Waits for the next round.
     Ready,
+    /// Waits for a check, and is far from its earliest time. So it is not signed, and delays no other payment.
+    Early,
     Held(Hold),
     /// Is being sent, or its result needs the nodes.
     Running,
@@ -105,8 +119,10 @@ pub(crate) struct Candidate {
     pub acceptance: Instant,
     pub failure_count: u32,
     pub is_suspended: bool,
-    /// Whether this process has signed it, or an earlier one may have.
+    /// Whether this process has signed it after a fresh read, or an earlier one may have.
     pub may_be_signed: bool,
+    /// Like `may_be_signed`, which does not count it, for a batch that requires a streak.
+    pub has_streak_signature: bool,
 }
 
 /// The instant from which an expiry counts, which only a later read converts to ledger time.
@@ -128,6 +144,10 @@ impl ExpiryStart {
 struct Slot {
     candidate: Candidate,
     stage: Stage,
+    /// About the size of its signed batch.
+    byte_count: usize,
+    /// False only for a new payment, until its first check.
+    needs_read: bool,
     /// `None` while it counts as held: from its acceptance or a hold until its next attempt.
     due_since: Option<Instant>,
     progress: watch::Sender<Progress>,
@@ -175,9 +195,13 @@ struct LinkCounter(u64);
 
 impl Default for LinkCounter {
     fn default() -> Self {
-        // Every JSON parser reads a number of 52 bits exactly.
-        Self(u128::from_le_bytes(Nonce::generate().0) as u64 >> 12)
+        Self(generate_number())
     }
+}
+
+/// Returns a random number of 52 bits, which every JSON parser reads exactly.
+pub(crate) fn generate_number() -> u64 {
+    u128::from_le_bytes(Nonce::generate().0) as u64 >> 12
 }
 
 /// The payments of one priority, by sequence number.
@@ -185,7 +209,7 @@ impl Default for LinkCounter {
 struct Lane {
     /// The signed payments.
     chain: BTreeSet<u64>,
-    chain_load: Load,
+    chain_bytes: usize,
     /// Those in `Stage::Ready`.
     ready: BTreeSet<u64>,
     /// Those whose running attempt began before a reset of ledger time or a barrier. Later payments wait for their next check.
@@ -197,6 +221,8 @@ struct Lane {
     /// Those whose hold has `is_behind_barrier`.
     behind_barrier: BTreeSet<u64>,
     behind_barrier_load: Load,
+    /// The due payments that are on their way into the journal.
+    reserved_load: Load,
 }
 
 impl Lane {
@@ -214,7 +240,12 @@ pub(crate) struct Queue {
     /// Each pairs a field of a `Hold` with its payment.
     hold_ends: BTreeSet<(u64, u64)>,
     blockers: BTreeSet<(u64, u64)>,
+    /// Pairs the earliest time of each payment in `Stage::Early` with it.
+    early: BTreeSet<(u64, u64)>,
+    suspended: BTreeSet<u64>,
     backlog: Backlog,
+    /// Like `Lane::reserved_load`.
+    reserved_held_load: Load,
     link_counter: LinkCounter,
     /// The payments whose expiry began to count after the last round's read.
     expiry_starts: BTreeMap<u64, ExpiryStart>,
@@ -224,11 +255,21 @@ pub(crate) struct Queue {
     stale: BTreeSet<u64>,
     round_failure: Option<String>,
     last_ledger_time_ms: u64,
+    /// Whether a suspended payment is due within `TIME_MARGIN_MS` of the last round.
+    is_near_barrier: bool,
 }
 
 impl Backlog {
     fn select_load(&mut self, slot: &Slot) -> &mut Load {
         if slot.due_since.is_some() { &mut self.due } else { &mut self.held }
+    }
+}
+
+fn select_waiting_stage(payment: &Payment, ledger_time_ms: u64) -> Stage {
+    if payment.window.get_earliest_ms() > ledger_time_ms.saturating_add(TIME_MARGIN_MS) {
+        Stage::Early
+    } else {
+        Stage::Ready
     }
 }
 
@@ -245,10 +286,25 @@ impl Queue {
     /// priority do not, since they can wait for an operator for days.
     pub fn compute_due_load(&self, priority: Priority) -> Load {
         let (due, excluded) = (self.backlog.due, self.lanes[1 - priority as usize].behind_barrier_load);
-        Load {
+        let load = Load {
             payment_count: due.payment_count - excluded.payment_count,
             transfer_count: due.transfer_count - excluded.transfer_count,
-        }
+        };
+        self.lanes.iter().map(|lane| lane.reserved_load).fold(load, Load::combine)
+    }
+
+    pub fn compute_held_load(&self) -> Load {
+        self.backlog.held.combine(self.reserved_held_load)
+    }
+
+    /// Counts a payment in the two loads above before it is queued, or with `is_added` false stops that.
+    pub fn update_reservation(&mut self, payment: &Payment, is_held: bool, is_added: bool) {
+        let load = if is_held {
+            &mut self.reserved_held_load
+        } else {
+            &mut self.lanes[payment.priority as usize].reserved_load
+        };
+        if is_added { load.add_payment(payment) } else { load.remove_payment(payment) }
     }
 
     pub fn has_round_failure(&self) -> bool {
@@ -279,7 +335,7 @@ impl Queue {
     }
 
     pub fn count_suspended_payments(&self) -> usize {
-        self.slots.values().filter(|slot| slot.candidate.is_suspended).count()
+        self.suspended.len()
     }
 
     /// Returns the progress of the payment, which may already be queued.
@@ -298,6 +354,9 @@ impl Queue {
                 _ => self.round_failure.as_deref().unwrap_or("no receipt has arrived yet").into(),
             };
             let slot = Slot {
+                stage: select_waiting_stage(&payment, ledger_time_ms),
+                byte_count: payment.estimate_batch_bytes(),
+                needs_read: may_be_signed,
                 candidate: Candidate {
                     sequence,
                     payment,
@@ -305,8 +364,8 @@ impl Queue {
                     failure_count: 0,
                     is_suspended,
                     may_be_signed,
+                    has_streak_signature: false,
                 },
-                stage: Stage::Ready,
                 due_since: (!is_suspended && !is_early).then_some(acceptance),
                 progress: watch::Sender::new(Progress::Pending { reason, earliest_ms: 0 }),
                 is_refused: false,
@@ -329,7 +388,13 @@ impl Queue {
         let update_load = if is_added { Load::add_payment } else { Load::remove_payment };
         update_load(load, payment);
         let lane = &mut self.lanes[payment.priority as usize];
+        if slot.candidate.is_suspended {
+            update_set(&mut self.suspended, sequence, is_added);
+        }
         match slot.stage {
+            Stage::Early => {
+                _ = update_set(&mut self.early, (payment.window.get_earliest_ms(), sequence), is_added)
+            }
             Stage::Ready => _ = update_set(&mut lane.ready, sequence, is_added),
             Stage::Held(Hold { until_ms, blocker, is_behind_barrier, .. }) => {
                 if is_behind_barrier {
@@ -353,13 +418,11 @@ impl Queue {
     }
 
     fn set_signed(&mut self, sequence: u64, is_signed: bool) {
-        let Some(Slot { candidate: Candidate { payment, .. }, .. }) = self.slots.get(&sequence) else {
-            return;
-        };
-        let Lane { chain, chain_load, .. } = &mut self.lanes[payment.priority as usize];
+        let Some(Slot { candidate, byte_count, .. }) = self.slots.get(&sequence) else { return };
+        let Lane { chain, chain_bytes, .. } = &mut self.lanes[candidate.payment.priority as usize];
         match (update_set(chain, sequence, is_signed), is_signed) {
-            (true, true) => chain_load.add_payment(payment),
-            (true, false) => chain_load.remove_payment(payment),
+            (true, true) => *chain_bytes += byte_count,
+            (true, false) => *chain_bytes -= byte_count,
             (false, _) => {}
         }
     }
@@ -382,20 +445,20 @@ impl Queue {
         {
             self.expiry_starts.insert(sequence, ExpiryStart::new(None));
         }
+        let time_ms = self.last_ledger_time_ms;
         self.update_slot(sequence, |slot| {
-            if slot.stage != Stage::Running {
-                slot.stage = Stage::Ready;
+            slot.needs_read = true;
+            if let Stage::Held(_) = slot.stage {
+                slot.stage = select_waiting_stage(&slot.candidate.payment, time_ms);
             }
         });
     }
 
     /// Ends a suspension, and keeps the expiry. Returns false if the payment was not suspended.
     pub fn resume_payment(&mut self, sequence: u64) -> bool {
-        let was_suspended = self
-            .slots
-            .get_mut(&sequence)
-            .is_some_and(|slot| std::mem::take(&mut slot.candidate.is_suspended));
+        let was_suspended = self.suspended.contains(&sequence);
         if was_suspended {
+            self.update_slot(sequence, |slot| slot.candidate.is_suspended = false);
             self.end_hold(sequence);
             self.set_reason(sequence, "no receipt has arrived yet".into(), 0);
         }
@@ -446,10 +509,13 @@ impl Queue {
     /// Finds the first barrier of each priority, and releases the payments before it. Call it once in each round.
     pub fn update_barriers(&mut self, ledger_time_ms: u64) {
         let mut barriers = [None; 2];
-        for Slot { candidate: Candidate { sequence, payment, is_suspended, .. }, .. } in self.slots.values() {
-            if *is_suspended && payment.is_due(ledger_time_ms) {
+        self.is_near_barrier = false;
+        for sequence in &self.suspended {
+            let payment = &self.slots[sequence].candidate.payment;
+            if payment.is_due(ledger_time_ms) {
                 barriers[payment.priority as usize].get_or_insert(*sequence);
             }
+            self.is_near_barrier |= select_waiting_stage(payment, ledger_time_ms) == Stage::Ready;
         }
         for (index, barrier) in barriers.into_iter().enumerate() {
             let (lane, end) = (&mut self.lanes[index], barrier.unwrap_or(u64::MAX));
@@ -489,9 +555,14 @@ impl Queue {
         let ended = self.hold_ends.iter().take_while(|(until_ms, _)| is_reset || *until_ms <= ledger_time_ms);
         let ended = Vec::from_iter(ended.copied());
         ended.into_iter().for_each(|(_, sequence)| self.end_hold(sequence));
+        let near = Vec::from_iter(
+            self.early.range(..=(ledger_time_ms.saturating_add(TIME_MARGIN_MS), u64::MAX)).copied(),
+        );
+        near.into_iter()
+            .for_each(|(_, sequence)| self.update_slot(sequence, |slot| slot.stage = Stage::Ready));
         let mut candidates = Vec::new();
-        for lane @ Lane { chain, chain_load, ready, outdated, .. } in &self.lanes {
-            let (mut active, mut is_blocked) = (*chain_load, false);
+        for lane @ Lane { chain, chain_bytes, ready, outdated, .. } in &self.lanes {
+            let (mut active_bytes, mut is_blocked) = (*chain_bytes, false);
             for sequence in ready {
                 if self.slots[sequence].is_refused {
                     candidates.push(self.slots[sequence].candidate.clone());
@@ -503,7 +574,7 @@ impl Queue {
                     && (Some(sequence) < chain.last()
                         || outdated.first().is_some_and(|first| first < sequence)
                         || candidate.acceptance > deadline
-                        || !active.is_below(MAX_ACTIVE_PAYMENT_COUNT, MAX_ACTIVE_TRANSFER_COUNT));
+                        || active_bytes >= MAX_ACTIVE_BYTES);
                 if is_blocked && Some(sequence) > chain.last() {
                     break;
                 }
@@ -513,11 +584,63 @@ impl Queue {
                     candidates.push(candidate.clone());
                 }
                 if !is_signed {
-                    active.add_payment(&candidate.payment);
+                    active_bytes += self.slots[sequence].byte_count;
                 }
             }
         }
+        let (early, mut early_bytes) = (self.early.iter().map(|(_, sequence)| &self.slots[sequence]), 0);
+        for slot in early.filter(|slot| slot.candidate.acceptance <= deadline) {
+            candidates.push(slot.candidate.clone());
+            early_bytes += slot.byte_count;
+            if early_bytes >= MAX_EARLY_BYTES {
+                break;
+            }
+        }
         candidates
+    }
+
+    /// Returns the new payments that may be signed after the read of the last round, which precedes them. Its
+    /// time is a little old, so no payment may be near the start or the end of its window.
+    pub fn list_ordinary_candidates(&self) -> Vec<Candidate> {
+        let (time_ms, mut candidates) = (self.last_ledger_time_ms, Vec::new());
+        let is_near = |(_, sequence): &(u64, u64)| {
+            select_waiting_stage(&self.slots[sequence].candidate.payment, time_ms) == Stage::Ready
+        };
+        let end_ms = time_ms.saturating_add(TIME_MARGIN_MS);
+        if self.is_near_barrier
+            || self.hold_ends.range(..=(end_ms, u64::MAX)).any(is_near)
+            || self.early.first().is_some_and(is_near)
+        {
+            return candidates;
+        }
+        for Lane { chain, chain_bytes, ready, outdated, backoffs, .. } in &self.lanes {
+            let mut active_bytes = *chain_bytes;
+            let slots = ready.iter().map(|sequence| &self.slots[sequence]).filter(|slot| !slot.is_refused);
+            for Slot { candidate, byte_count, needs_read, .. } in slots.take(MAX_ORDINARY_COUNT) {
+                if *needs_read
+                    || !(outdated.is_empty() && backoffs.is_empty())
+                    || Some(&candidate.sequence) < chain.last()
+                    || active_bytes >= MAX_ACTIVE_BYTES
+                    || ![time_ms, end_ms].into_iter().all(|time_ms| candidate.payment.is_due(time_ms))
+                {
+                    break;
+                }
+                candidates.push(candidate.clone());
+                active_bytes += byte_count;
+            }
+        }
+        candidates
+    }
+
+    /// Keeps the payment out of [`Self::list_ordinary_candidates`], with the later ones of its priority.
+    pub fn require_read(&mut self, sequence: u64) {
+        self.slots.entry(sequence).and_modify(|slot| slot.needs_read = true);
+    }
+
+    /// Whether a payment waits that only a round with a fresh read checks.
+    pub fn needs_read(&self) -> bool {
+        let mut first_slots = self.lanes.iter().filter_map(|lane| Some(&self.slots[lane.ready.first()?]));
+        !self.early.is_empty() || first_slots.any(|slot| slot.needs_read)
     }
 
     /// A reset of ledger time makes every signature stale, and can make any held payment due.
@@ -551,7 +674,7 @@ impl Queue {
     pub fn start_resolution(&mut self, sequence: u64) {
         self.set_signed(sequence, false);
         self.update_slot(sequence, |slot| {
-            slot.stage = Stage::Running;
+            (slot.stage, slot.needs_read) = (Stage::Running, true);
             slot.due_since.get_or_insert_with(Instant::now);
         });
     }
@@ -565,6 +688,20 @@ impl Queue {
 
     /// Adds the payment to its chain. Returns `None` if it must not be sent yet, or was withdrawn.
     pub fn start_submission(&mut self, sequence: u64) -> Option<ChainConditions> {
+        let conditions = self.join_chain(sequence)?;
+        self.slots.entry(sequence).and_modify(|slot| slot.candidate.may_be_signed = true);
+        Some(conditions)
+    }
+
+    /// Like [`Self::start_submission`], for a batch that requires a streak.
+    pub fn start_ordinary_submission(&mut self, sequence: u64) -> Option<ChainConditions> {
+        self.require_read(sequence);
+        let conditions = self.join_chain(sequence)?;
+        self.slots.entry(sequence).and_modify(|slot| slot.candidate.has_streak_signature = true);
+        Some(conditions)
+    }
+
+    fn join_chain(&mut self, sequence: u64) -> Option<ChainConditions> {
         let slot = self.slots.get_mut(&sequence)?;
         let priority = slot.candidate.payment.priority;
         if !self.lanes[priority as usize].chain.contains(&sequence) {
@@ -578,7 +715,7 @@ impl Queue {
             return None;
         }
         let (sender, abort_signal) = oneshot::channel();
-        (slot.candidate.may_be_signed, slot.abort_signal) = (true, Some(sender));
+        slot.abort_signal = Some(sender);
         self.start_resolution(sequence);
         self.set_signed(sequence, true);
         let chain = &self.lanes[priority as usize].chain;
@@ -679,7 +816,8 @@ impl Queue {
     pub fn set_round_failure(&mut self, reason: Option<String>) -> bool {
         let has_changed = reason != self.round_failure;
         if let Some(reason) = reason.as_ref().filter(|_| has_changed) {
-            let waiting = self.lanes.iter().flat_map(|lane| &lane.ready);
+            let early = self.early.iter().map(|(_, sequence)| sequence);
+            let waiting = self.lanes.iter().flat_map(|lane| &lane.ready).chain(early);
             waiting.for_each(|&sequence| self.set_reason(sequence, reason.clone(), 0));
         }
         self.round_failure = reason;
@@ -690,6 +828,9 @@ impl Queue {
     pub fn repeat_attempt(&mut self, sequence: u64) {
         self.end_attempt(sequence);
         self.update_slot(sequence, |slot| slot.stage = Stage::Ready);
+        if let Some(reason) = self.round_failure.clone() {
+            self.set_reason(sequence, reason, 0);
+        }
     }
 
     /// Returns for how long the payment was due, or `None` if it was removed before.

@@ -224,7 +224,7 @@ class ChainLink:
 
 @dataclass(frozen=True)
 class BatchSigner:
-    """Names a gateway, which can require that no other client of its bank has paid since its history check."""
+    """Names a gateway, which can require that no other client has paid since its history check."""
 
     id: U64
     requires_streak: bool

@@ -245,3 +245,63 @@ fn time_that_was_no_limit_in_an_older_journal_makes_no_other_message() {
         assert_eq!(results, [true, false], "{times}");
     }
 }
+
+/// Covers every combination of equal, different and unknown fields, in lists that are searched by class.
+#[test]
+fn long_list_gives_the_match_of_a_comparison_with_each_transfer() {
+    let build_key = |seed: (u32, u32)| {
+        let [uetr, own, reference, date, amount, ..] = meridel_types::Hash::digest_value("key", &seed).0;
+        TransferKey {
+            uetr: Some(Uetr([uetr % [2, 40][seed.0 as usize % 2]; 16])),
+            has_own_uetr: own % 4 == 0,
+            terms: Some((BankId::from_devnet_index(1), "EUR".parse().unwrap(), (amount / 200).into())),
+            transaction: Some([amount / 200; 16]),
+            reference: (reference > 5).then_some([reference % 12; 16]),
+            value_date: (date > 5).then_some(Date(u16::from(date % 12))),
+        }
+    };
+    let mut relations = HashMap::<_, usize>::default();
+    for seed in 0..3000 {
+        let policy =
+            [SimilarPolicy::Refuse, SimilarPolicy::RefuseOnSameDate, SimilarPolicy::Allow][seed as usize % 3];
+        let (key, mut known) = (build_key((seed, u32::MAX)), Known::default());
+        for index in 0..seed % 40 {
+            let status = if (seed + index) % 3 == 0 { SETTLED } else { PENDING };
+            let other = KnownTransfer { batch_id: index.to_string(), key: build_key((seed, index)), status };
+            other
+                .key
+                .list_identifiers()
+                .for_each(|identifier| known.transfers.entry(identifier).or_default().push(other.clone()));
+        }
+        let others = key
+            .list_related_identifiers()
+            .filter_map(|identifier| known.transfers.get(&identifier))
+            .flatten();
+        let related = Vec::from_iter(
+            others.filter_map(|other| Some((compare_transfers(&key, &other.key, policy)?, other))),
+        );
+        let is_selected = |class| key.select_classes(policy).any(|selected| selected == class);
+        assert!(
+            related.iter().all(|(_, other)| other.key.list_classes().into_iter().any(is_selected)),
+            "seed {seed}"
+        );
+        let expected =
+            related.into_iter().min_by_key(|(relation, other)| (*relation, other.status != SETTLED));
+        let message = Identity {
+            transfers: vec![(key, None)],
+            similar_policy: policy,
+            ..build_identity(&[PLAIN], false)
+        };
+        let actual = list_matches(&message, &known).pop();
+        assert_eq!(
+            actual.map(|(duplicate, relation, _)| (
+                relation,
+                duplicate.detail.split('"').nth(1).unwrap().to_owned()
+            )),
+            expected.map(|(relation, other)| (relation, other.batch_id.clone())),
+            "seed {seed}"
+        );
+        *relations.entry(expected.map(|(relation, _)| relation as u8)).or_default() += 1;
+    }
+    assert!(relations.len() == 4 && relations.values().all(|&count| count > 30), "{relations:?}");
+}

@@ -8,21 +8,48 @@ use meridel_types::{Error, ErrorCode};
 use super::{convert_client_error, tracking::TrackedPayment};
 use crate::{
     Gateway,
+    config::GatewayConfig,
     credentials::Token,
     journal::{Admission, AdmissionTerms, PaymentRequest},
     message::{Message, Origin, Payment, Priority},
     result::PaymentResult,
-    scheduler::Load,
-    submitter::FENCE_CAUSE,
+    scheduler::{Load, Queue},
+    submitter::{FENCE_CAUSE, Submitter},
 };
 
 pub(super) fn check_fence(is_fenced: bool) -> Result<(), Error> {
     if is_fenced { Err(ErrorCode::Unavailable.with(FENCE_CAUSE)) } else { Ok(()) }
 }
 
-fn check_capacity(gateway: &Gateway, priority: Priority, is_held: bool) -> Result<(), Error> {
-    let (queue, config) = (gateway.submitter.lock_queue(), &gateway.config);
-    let (due, held) = (queue.compute_due_load(priority), queue.get_backlog().held);
+/// Counts a payment against the limits of the backlog while it is on its way into the journal.
+struct Reservation {
+    submitter: Arc<Submitter>,
+    payment: Arc<Payment>,
+    is_held: bool,
+}
+
+impl Reservation {
+    fn acquire(gateway: &Gateway, payment: &Arc<Payment>, is_held: bool) -> Result<Self, Error> {
+        let mut queue = gateway.submitter.lock_queue();
+        check_capacity(&queue, &gateway.config, payment.priority, is_held)?;
+        queue.update_reservation(payment, is_held, true);
+        Ok(Self { submitter: Arc::clone(&gateway.submitter), payment: Arc::clone(payment), is_held })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.submitter.lock_queue().update_reservation(&self.payment, self.is_held, false);
+    }
+}
+
+fn check_capacity(
+    queue: &Queue,
+    config: &GatewayConfig,
+    priority: Priority,
+    is_held: bool,
+) -> Result<(), Error> {
+    let (due, held) = (queue.compute_due_load(priority), queue.compute_held_load());
     let (load, has_capacity, state, advice) = if is_held {
         let has_capacity = held.is_below(config.max_held_payments, config.max_held_transfers);
         (held, has_capacity, "held", "when it is due, or raise max_held_payments and max_held_transfers")
@@ -143,15 +170,15 @@ async fn admit_payment(
         (Arc::new(add_origin(token, payment, time_ms)), check_fence(submitter.reader.is_fenced()));
     let is_premature = ledger_time_ms.is_none() && precondition < Precondition::FirstRead;
     let allows_resumption = fence.is_ok() && !is_premature;
+    let held_capacity = check_capacity(&submitter.lock_queue(), &gateway.config, payment.priority, true);
     let capacity = fence.and_then(|()| {
         if ledger_time_ms.is_none() && token.limits.has_daily_amount() {
             let cause = "daily_amount needs the ledger's date, and since the start the ledger was unreadable \
                 or its time was ahead of this machine's clock";
             return Err(ErrorCode::Unavailable.with(cause));
         }
-        check_capacity(gateway, payment.priority, payment.window.get_earliest_ms() > time_ms)
+        Reservation::acquire(gateway, &payment, payment.window.get_earliest_ms() > time_ms)
     });
-    let held_capacity = check_capacity(gateway, payment.priority, true);
     let expiry = submitter.estimate_expiry(&payment);
     let terms = AdmissionTerms {
         ledger_time_ms,

@@ -9,7 +9,7 @@ use super::{
     Journal,
     expiries::{Expiry, store_expiry},
     known::KnownReader,
-    payments::{StoredPayment, delete_finished_payment, insert_payment, list_payments},
+    payments::{NewPayment, StoredPayment, delete_finished_payment, list_payments},
     readings::{PaymentRequest, insert_request, is_unverified, store_request, verify_reading},
     records::Records,
     restore::{is_suspended, remove_suspension},
@@ -19,6 +19,7 @@ use super::{
 };
 use crate::{
     classification::{Classification, Known, KnownBatch, Status, classify_message},
+    identity::Identity,
     message::Payment,
     result::{PaymentResult, Refusal},
     token_limits::TokenLimits,
@@ -61,7 +62,10 @@ impl Journal {
         terms: AdmissionTerms,
         callback: impl FnOnce(Admission) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        self.database.run_with_callback(move |records| admit_payment(records, payment, terms), callback).await
+        let identity = payment.compute_identity();
+        let new = NewPayment::new(&payment, &identity);
+        let admit = move |records: Records| admit_payment(records, payment, &identity, new, terms);
+        self.database.run_with_callback(admit, callback).await
     }
 }
 
@@ -82,7 +86,13 @@ impl StoredPayment {
     }
 }
 
-fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTerms) -> Result<Admission> {
+fn admit_payment(
+    records: Records,
+    mut payment: Arc<Payment>,
+    identity: &Identity,
+    mut new: NewPayment,
+    terms: AdmissionTerms,
+) -> Result<Admission> {
     let AdmissionTerms {
         ledger_time_ms,
         expiry,
@@ -92,7 +102,6 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
         limits,
         request,
     } = terms;
-    let identity = payment.compute_identity();
     let mut others = list_payments(records, &identity.batch_id)?;
     // A refused payment leaves its id free, and is checked again if it is sent again.
     let is_refused =
@@ -107,7 +116,7 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
         ..Known::default()
     };
     let mut reader = KnownReader::new(records, ledger_time_ms);
-    let answer = match classify_message(&identity, &known) {
+    let answer = match classify_message(identity, &known) {
         Classification::Retry(batch) => {
             let stored = others.into_iter().find(|stored| stored.payment.batch.batch_id == batch.batch_id);
             let stored = stored.expect("each known batch is from `others`");
@@ -131,7 +140,7 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
         Classification::Conflict(batch) => Some(Admission::Refused(Refusal::from_conflict(batch))),
         // A sender that retries by itself must not undo a withdrawal. For an old message, the check first
         // searches the history, since a client library may have paid it.
-        _ if is_withdrawn(records, &identity)?
+        _ if is_withdrawn(records, identity)?
             && !ledger_time_ms.is_some_and(|time_ms| is_older_than_index(&payment.batch, time_ms)) =>
         {
             let result = Some(PaymentResult::Refused(Refusal::from_withdrawal()));
@@ -144,8 +153,8 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
         _ => None,
     };
     // Settled transfers wait for the check, since an entry that is not indexed yet may make this a retry.
-    let known = reader.read_known(&identity, false)?;
-    let classification = classify_message(&identity, &known);
+    let known = reader.read_known(identity, false)?;
+    let classification = classify_message(identity, &known);
     match (answer, &classification) {
         (Some(_), &Classification::Retry(&KnownBatch { status: Status::Ordered { position, .. }, .. })) => {
             return Ok(Admission::Ordered { position });
@@ -165,6 +174,7 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
         // The first copy came through another client, so this one moves no money and is not charged.
         Classification::Retry(KnownBatch { status: Status::Ordered { .. }, .. }) => {
             Arc::make_mut(&mut payment).origin.iter_mut().for_each(|origin| origin.is_charged = false);
+            new = NewPayment::new(&payment, identity);
         }
         _ => {
             if let Err(cause) = charge_token(records, &payment, &limits)? {
@@ -172,8 +182,10 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
             }
         }
     }
-    refused.iter().try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id))?;
-    let sequence = insert_payment(records, &payment, &identity, expiry.map(|expiry| expiry.time_ms))?;
+    refused
+        .iter()
+        .try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id).map(drop))?;
+    let sequence = new.insert(records, &payment, expiry.map(|expiry| expiry.time_ms))?;
     if expiry.is_some_and(|expiry| expiry.provisional_start.is_some()) {
         store_expiry(records, sequence, expiry)?;
     }

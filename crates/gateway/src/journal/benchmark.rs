@@ -131,7 +131,14 @@ async fn settle_payment(journal: &Journal, parser: &FileParser, number: u64, tem
     let admission = journal.admit_payment(Arc::clone(&payment), terms, std::convert::identity).await;
     let Ok(Admission::Accepted(stored)) = admission else { panic!("payment {number} is not accepted") };
     let sequence = Some(stored.sequence);
-    let attempt = Attempt { payment: Arc::clone(&payment), sequence, ledger, expires_at_ms, has_key: true };
+    let attempt = Attempt {
+        payment: Arc::clone(&payment),
+        sequence,
+        ledger,
+        expires_at_ms,
+        has_key: true,
+        streak: None,
+    };
     assert!(matches!(journal.check_payment(attempt).await, Ok(Verdict::Sign { .. })));
     let result = PaymentResult::Ordered(build_receipt(&payment, number, template));
     journal.record_result(sequence, payment, result, ledger.time_ms).await.unwrap();
@@ -165,8 +172,9 @@ async fn time_journal() {
     let read_counters = || {
         let is_journal = |name: &str| name == "journal";
         let is_background = |name: &str| name.starts_with("journal-");
-        let written_bytes = read_process_counter("io", "write_bytes:");
-        [read_thread_time_us(is_journal), read_thread_time_us(is_background), written_bytes]
+        let [passed_bytes, dirtied_bytes] =
+            ["wchar:", "write_bytes:"].map(|label| read_process_counter("io", label));
+        [read_thread_time_us(is_journal), read_thread_time_us(is_background), passed_bytes, dirtied_bytes]
     };
     for end in (1..=REPORT_COUNT).map(|index| index * step_count) {
         let (start, before) = (Instant::now(), read_counters());
@@ -183,11 +191,11 @@ async fn time_journal() {
         };
         JoinSet::from_iter((0..SENDER_COUNT).map(start_sender)).join_all().await;
         let after = read_counters();
-        let [journal_us, background_us, written_bytes] =
+        let [journal_us, background_us, passed_bytes, dirtied_bytes] =
             std::array::from_fn(|index| after[index].saturating_sub(before[index]) / step_count);
         println!(
             "{end} payments: {:.0} a second; for each {journal_us} us on the journal's thread, {background_us} us \
-             behind it, {written_bytes} bytes written; peak memory {} MiB",
+             behind it, {passed_bytes} bytes written, {dirtied_bytes} dirtied; peak memory {} MiB",
             step_count as f64 / start.elapsed().as_secs_f64(),
             read_process_counter("status", "VmHWM:") >> 10
         );

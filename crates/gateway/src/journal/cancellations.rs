@@ -53,10 +53,13 @@ fn build_cancellation_key(cancelled_batch: &CancelledBatch) -> Vec<u8> {
     Table::Cancellations.build_key(&[&encode(cancelled_batch)])
 }
 
-/// Indexes the cancellation of `entry`, and returns the keys that it wrote.
-pub(super) fn record_cancellation(records: Records, entry: &Entry) -> Result<Vec<Vec<u8>>> {
-    let batches = entry.find_cancellation().into_iter().flat_map(|cancellation| &cancellation.batches);
-    batches.map(build_cancellation_key).map(|key| records.put_value(&key, &()).map(|()| key)).collect()
+/// Returns the keys that index the cancellation of `entry`.
+pub(super) fn list_cancellation_keys(entry: &Entry) -> impl Iterator<Item = Vec<u8>> {
+    entry
+        .find_cancellation()
+        .into_iter()
+        .flat_map(|cancellation| &cancellation.batches)
+        .map(build_cancellation_key)
 }
 
 /// The value is empty for a withdrawal, and JSON for a refusal.

@@ -11,8 +11,7 @@ use super::{
     Journal,
     cancellations::{CancellationRequest, find_request, store_request},
     claims::{
-        Claim, allocate_sequence, insert_claim, is_pending, record_declaration, record_signature,
-        update_expiry,
+        Claim, allocate_sequence, insert_claim, is_pending, prepare_claim, record_declaration, update_expiry,
     },
     keys::{Table, get_final_number},
     known::{IdClaim, KnownReader},
@@ -20,6 +19,8 @@ use super::{
     readings::verify_reading,
     records::Records,
     restore::is_suspended,
+    signatures::{SignedCopies, record_signature},
+    streak::{Streak, find_streak},
     timing::{Timing, check_times},
     withdrawals::is_withdrawn,
 };
@@ -44,6 +45,23 @@ pub(crate) struct Attempt {
     pub expires_at_ms: u64,
     /// Whether the payment key can sign, and no barrier precedes the payment. If not, the check records no signature.
     pub has_key: bool,
+    /// Is set if `ledger` is from a read before the payment's acceptance. The batch then requires this streak.
+    pub streak: Option<Streak>,
+}
+
+/// An attempt, with what its caller has computed for the journal's one thread.
+struct PreparedAttempt {
+    attempt: Attempt,
+    message: Identity,
+    signed_hash: Hash,
+}
+
+impl PreparedAttempt {
+    fn new(attempt: Attempt) -> Self {
+        let (message, signed_hash) =
+            (attempt.payment.compute_identity(), compute_signed_hash(&attempt.payment.batch));
+        Self { attempt, message, signed_hash }
+    }
 }
 
 #[derive(Debug)]
@@ -87,7 +105,40 @@ impl Journal {
         &self,
         attempt: Attempt,
     ) -> impl Future<Output = Result<Verdict, Error>> + use<> {
-        self.database.run_operation(move |records| check_payment(records, &attempt))
+        let mut prepared = PreparedAttempt::new(attempt);
+        self.database.run_operation(move |records| {
+            let (verdict, additions) = find_verdict(records, &mut prepared)?;
+            record_verdict(records, &prepared, verdict, additions)
+        })
+    }
+
+    /// Checks attempts that have a `streak`. Each gets its expiry if it is to be signed as a new payment. Any other
+    /// needs a fresh read and changes nothing, and so does every later one of its priority.
+    pub(crate) async fn check_ordinary_payments(
+        &self,
+        attempts: &[Attempt],
+    ) -> Result<Vec<Option<u64>>, Error> {
+        let mut attempts = Vec::from_iter(attempts.iter().cloned().map(PreparedAttempt::new));
+        let check = move |records: Records| {
+            let (streak, mut are_stopped) = (find_streak(records)?, [false; 2]);
+            let check_attempt = |prepared: &mut PreparedAttempt| {
+                let is_stopped = &mut are_stopped[prepared.attempt.payment.priority as usize];
+                if !*is_stopped
+                    && streak.is_some()
+                    && streak == prepared.attempt.streak
+                    && let (verdict @ Verdict::Sign { expires_at_ms }, additions) =
+                        find_verdict(records, prepared)?
+                    && additions.is_ordinary
+                {
+                    return record_verdict(records, prepared, verdict, additions)
+                        .map(|_| Some(expires_at_ms));
+                }
+                *is_stopped = true;
+                Ok(None)
+            };
+            attempts.iter_mut().map(check_attempt).collect()
+        };
+        self.database.run_operation(check).await
     }
 }
 
@@ -110,28 +161,35 @@ pub(super) fn convert_classification(classification: Classification) -> Option<V
     })
 }
 
-fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
-    let &Attempt { ref payment, sequence, ledger, has_key, .. } = attempt;
-    let (verdict, SignatureRecords { unclaimed, declared_hash }) = find_verdict(records, attempt)?;
+fn record_verdict(
+    records: Records,
+    prepared: &PreparedAttempt,
+    verdict: Verdict,
+    additions: SignatureRecords,
+) -> Result<Verdict> {
+    let &Attempt { ref payment, sequence, ledger, has_key, streak, .. } = &prepared.attempt;
+    let SignatureRecords { needs_claim, declared_hash, .. } = additions;
     match verdict {
         Verdict::Sign { expires_at_ms } if !has_key => Ok(Verdict::Wait(Delay::NoKey { expires_at_ms })),
         Verdict::Sign { expires_at_ms } => {
             // It is at most the stored one, which a reset of ledger time can leave far ahead.
             sequence.map(|sequence| update_expiry(records, sequence, |_| Some(expires_at_ms))).transpose()?;
-            if let Some(message) = unclaimed {
-                insert_claim(records, payment, &message, allocate_sequence(records)?)?;
+            if needs_claim {
+                insert_claim(
+                    records,
+                    payment,
+                    &prepare_claim(payment, &prepared.message),
+                    allocate_sequence(records)?,
+                )?;
             }
             if let Some(signed_hash) = declared_hash {
                 record_declaration(records, payment, signed_hash)?;
             }
             // The history check in the batch ends with the day.
             let day_start_ms = Date::from_unix_ms(ledger.time_ms).get_start_ms();
-            record_signature(
-                records,
-                payment,
-                expires_at_ms.clamp(day_start_ms, day_start_ms + DAY_MS - 1),
-                ledger.size,
-            )?;
+            let last_ms = expires_at_ms.clamp(day_start_ms, day_start_ms + DAY_MS - 1);
+            let copy = SignedCopies { last_ms, ledger_size: ledger.size, streak };
+            record_signature(records, prepared.signed_hash, payment.batch.get_window_ms().end, copy)?;
             Ok(Verdict::Sign { expires_at_ms })
         }
         // The expiry counts from the end of the hold.
@@ -163,14 +221,16 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
 /// What a signature adds to the journal.
 #[derive(Default)]
 struct SignatureRecords {
-    /// The payment's identity, if it has no claim yet.
-    unclaimed: Option<Identity>,
+    needs_claim: bool,
+    /// Whether the payment is new and due, has no signed copy, and declares nothing.
+    is_ordinary: bool,
     /// The signed hash of its first open copy, if that has `SimilarPolicy::Allow`. A retry declares nothing.
     declared_hash: Option<Hash>,
 }
 
 /// Changes no record.
-fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, SignatureRecords)> {
+fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Verdict, SignatureRecords)> {
+    let &mut PreparedAttempt { ref attempt, ref mut message, signed_hash } = prepared;
     let &Attempt { ref payment, sequence, ledger, expires_at_ms, .. } = attempt;
     let (ledger_time_ms, wait) =
         (ledger.time_ms, |delay| Ok((Verdict::Wait(delay), SignatureRecords::default())));
@@ -179,10 +239,9 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
     {
         return wait(Delay::Withdrawn);
     }
-    let (mut message, signed_hash) = (payment.compute_identity(), compute_signed_hash(&payment.batch));
     let mut reader = KnownReader::new(records, Some(ledger_time_ms));
     // The ledger orders only one of the copies that spell the id alike, so they share their claim.
-    let mut copies = reader.list_open_copies(&message)?;
+    let mut copies = reader.list_open_copies(message)?;
     copies.retain(|copy| copy.claim.batch_id == message.batch_id);
     let accepted =
         copies.iter().find(|copy| matches!(copy.status, Some(Status::Open { sequence: Some(_), .. })));
@@ -199,13 +258,13 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
     reader.own_sequences = copies.iter().map(|copy| copy.sequence).chain(sequence).collect();
     let mut may_settle = reader.may_settle(signed_hash)?;
     for IdClaim { claim, .. } in &copies {
-        may_settle |= reader.may_settle(claim.signed_hash)?;
+        may_settle |= claim.signed_hash != signed_hash && reader.may_settle(claim.signed_hash)?;
         if claim.similar_policy == SimilarPolicy::Allow {
             message.similar_policy = SimilarPolicy::Allow;
         }
     }
-    let known = reader.read_known(&message, true)?;
-    let classification = classify_message(&message, &known);
+    let known = reader.read_known(message, true)?;
+    let classification = classify_message(message, &known);
     // A copy at a node can still settle, so only the ledger can reject the payment, unless it has the id.
     let is_decided = match classification {
         // To the ledger another spelling is another id, and only a settled transfer keeps this copy from paying.
@@ -240,12 +299,15 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
         }
     }
     let timing = check_times(payment, ledger_time_ms);
+    let is_ordinary = matches!((&classification, &timing), (Classification::New, Timing::Due))
+        && !may_settle
+        && message.similar_policy != SimilarPolicy::Allow;
     let is_behind = matches!(classification, Classification::Behind(..));
     let is_conflict = matches!(classification, Classification::Conflict(_));
     let verdict = match (convert_classification(classification).filter(|_| is_decided || !may_settle), timing)
     {
         (Some(verdict), _) if is_decided || is_conflict => verdict,
-        _ if is_withdrawn(records, &message)? => match may_settle {
+        _ if is_withdrawn(records, message)? => match may_settle {
             true => {
                 let cause = format!(
                     "batch {:?} was withdrawn, but a signed copy or correction with its transfers may still settle",
@@ -263,7 +325,7 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
                 ..duplicate
             };
             Verdict::Refuse(Refusal::from_duplicates(
-                list_duplicates(&message, &known).into_iter().map(convert).collect(),
+                list_duplicates(message, &known).into_iter().map(convert).collect(),
             ))
         }
         (Some(verdict), _) => verdict,
@@ -300,7 +362,7 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
         (copy.claim.similar_policy, copy.claim.signed_hash)
     });
     let declared_hash = (first_policy == SimilarPolicy::Allow).then_some(first_hash);
-    Ok((verdict, SignatureRecords { unclaimed: (!has_claim).then_some(message), declared_hash }))
+    Ok((verdict, SignatureRecords { needs_claim: !has_claim, is_ordinary, declared_hash }))
 }
 
 /// Whether the gateway must order another payment before its payment `sequence`, of which `attempt` is a
@@ -316,18 +378,15 @@ fn has_due_predecessor(records: Records, attempt: &Attempt, sequence: u64) -> Re
         if claim.is_some_and(|claim| claim.earliest_ms > attempt.ledger.time_ms) {
             continue;
         }
-        let earlier = Attempt {
-            payment: read_payment(records, batch_id)?.payment,
-            sequence: Some(sequence),
-            ..attempt.clone()
-        };
-        if earlier.payment.priority != priority {
+        let payment = read_payment(records, batch_id)?.payment;
+        if payment.priority != priority {
             continue;
         }
-        let is_due = match find_verdict(records, &earlier)?.0 {
+        let earlier = Attempt { payment: Arc::clone(&payment), sequence: Some(sequence), ..attempt.clone() };
+        let is_due = match find_verdict(records, &mut PreparedAttempt::new(earlier))?.0 {
             Verdict::Sign { .. } => true,
             Verdict::Retry { .. } => false,
-            _ => is_suspended(records, sequence)? && earlier.payment.is_due(attempt.ledger.time_ms),
+            _ => is_suspended(records, sequence)? && payment.is_due(attempt.ledger.time_ms),
         };
         if is_due {
             return Ok(true);

@@ -3,9 +3,10 @@
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::Entry;
+use meridel_types::{Entry, Hash};
 
 use super::{claims::has_claim, keys::Table, records::Records};
+use crate::identity::compute_signed_hash;
 
 /// It is in the journal, since a scan of `meridel submit` may be the one that finds such a batch.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -28,14 +29,26 @@ pub(super) fn start_counting(records: Records, position: u64) -> Result<u64> {
     records.put_value(&Table::ForeignDebits.build_key(&[]), &debits).map(|()| 0)
 }
 
-/// Counts the bank's `entries` of a scan, which are in their order, and returns the total.
-pub(super) fn count_foreign_debits(records: Records, entries: &[(u64, Entry)]) -> Result<u64> {
+/// The position, the batch id and the signed hash of a batch that has moved money.
+type Debit = (u64, String, Hash);
+
+pub(super) fn list_debits(entries: &[(u64, Entry)]) -> Vec<Debit> {
+    let convert = |(position, entry): &(u64, Entry)| {
+        let batch = entry.as_batch().filter(|_| entry.count_settled_transfers() > 0)?;
+        Some((*position, batch.batch_id.clone(), compute_signed_hash(batch)))
+    };
+    entries.iter().filter_map(convert).collect()
+}
+
+/// Counts the bank's debits of a scan, which are in their order, and returns the total.
+pub(super) fn count_foreign_debits(records: Records, scanned: &[Debit]) -> Result<u64> {
     let Some(stored) = find_debits(records)? else { return Ok(0) };
     let mut debits = stored;
-    for (position, entry) in entries.iter().filter(|(position, _)| *position >= stored.next_position) {
-        let Some(batch) = entry.as_batch().filter(|_| entry.count_settled_transfers() > 0) else { continue };
-        if !has_claim(records, batch)? {
-            tracing::warn!(position, batch_id = batch.batch_id, "another client has debited the bank");
+    for (position, batch_id, signed_hash) in
+        scanned.iter().filter(|(position, ..)| *position >= stored.next_position)
+    {
+        if !has_claim(records, batch_id, *signed_hash)? {
+            tracing::warn!(position, batch_id, "another client has debited the bank");
             debits = ForeignDebits { next_position: position + 1, count: debits.count + 1 };
         }
     }

@@ -13,14 +13,14 @@ use meridel_types::{
 
 use super::{
     Journal,
-    cancellations::record_cancellation,
-    foreign_debits::{count_foreign_debits, start_counting},
+    cancellations::list_cancellation_keys,
+    foreign_debits::{count_foreign_debits, list_debits, start_counting},
     keys::{Table, get_final_number},
     payments::find_first_acceptance_ms,
-    records::{Records, Trailing},
-    retention::{
-        PRUNED_PER_OPERATION, RETENTION_MS, delete_delayed_records, delete_records, schedule_deletion,
-    },
+    records::{PreparedRecords, Records, Trailing},
+    retention::{RETENTION_MS, delete_delayed_records, delete_records, put_until},
+    signatures::{delete_signatures, remove_signature},
+    streak::{Streak, update_streak},
     timing::MAX_HOLD_DAYS,
     withdrawals::{index_withdrawal, record_published_withdrawal},
 };
@@ -61,6 +61,13 @@ pub(super) struct Settlement {
 }
 
 impl Settlement {
+    fn add_by_uetr(&self, prepared: &mut PreparedRecords) {
+        if let Some(uetr) = self.key.uetr {
+            prepared
+                .add_record(&Table::Settlements.build_key(&[&uetr.0, &self.position.to_be_bytes()]), self);
+        }
+    }
+
     /// `key` adds what the entry does not show.
     pub fn into_known(self, key: TransferKey) -> KnownTransfer {
         let status = Status::Ordered { position: self.position, rejected_count: 0 };
@@ -96,6 +103,7 @@ pub(super) struct ScanState {
     indexed: Option<LedgerCommitment>,
     first: Option<LedgerCommitment>,
     foreign_debit_count: u64,
+    streak: Option<Streak>,
 }
 
 impl Journal {
@@ -118,13 +126,18 @@ impl Journal {
         self.scans.borrow().foreign_debit_count
     }
 
+    /// Returns the bank's streak at the end of the last scan.
+    pub(crate) fn find_streak(&self) -> Option<Streak> {
+        self.scans.borrow().streak
+    }
+
     /// Indexes the bank's entries at least up to the end of `ledger`, which must be verified.
     pub async fn index_history(&self, ledger: LedgerCommitment) -> Result<()> {
         self.scans.send_modify(|scans| {
             scans.target = scans.target.filter(|target| target.size > ledger.size).or(Some(ledger))
         });
         let _guard = self.scan_lock.lock().await;
-        let ScanState { target, indexed, .. } = *self.scans.borrow();
+        let ScanState { target, indexed, mut streak, .. } = *self.scans.borrow();
         // A much earlier time follows a reset, which needs a scan even at the same size.
         if indexed.is_some_and(|indexed| {
             ledger.size <= indexed.size
@@ -175,18 +188,20 @@ impl Journal {
             let is_same = has_same_root && progress.later_entries.range(positions.clone()).all(is_unchanged);
             self.require_same_history(is_same).await?;
             let (position, root) = (positions.end, reader.compute_root());
+            let debits = list_debits(&entries);
             let record = move |records: Records| {
                 record_entries(records, &entries)?;
                 root.iter().try_for_each(|root| {
                     records.put_value(&Table::CursorRoot.build_key(&[]), &(position, root))
                 })?;
                 advance_cursor(records, position, ledger.time_ms)?;
-                count_foreign_debits(records, &entries)
+                Ok((count_foreign_debits(records, &debits)?, update_streak(records, &entries)?))
             };
-            foreign_debit_count = self.database.run_operation(record).await?;
+            (foreign_debit_count, streak) = self.database.run_operation(record).await?;
         }
         self.scans.send_modify(|scans| {
-            (scans.indexed, scans.foreign_debit_count) = (Some(ledger), foreign_debit_count)
+            (scans.indexed, scans.foreign_debit_count, scans.streak) =
+                (Some(ledger), foreign_debit_count, streak)
         });
         Ok(())
     }
@@ -313,12 +328,19 @@ impl Journal {
     /// Deletes the records whose retention has ended by `ledger_time_ms`. That time may be from before a reset,
     /// so each transaction also asks the cursor.
     pub async fn prune_history(&self, ledger_time_ms: u64) -> Result<(), Error> {
-        let prune_some = move |records: Records| {
+        let find_end_ms = move |records: Records| {
             let cursor_time_ms = find_cursor(records)?.map(|cursor| cursor.ledger_time_ms);
             let time_ms = cursor_time_ms.filter(|&time_ms| time_ms != Cursor::REBUILD_TIME_MS).unwrap_or(0);
-            let end_ms = time_ms.min(ledger_time_ms).saturating_sub(RESET_MARGIN_MS);
-            let deletion_count = delete_records(records, Table::Deletions, end_ms)?;
-            Ok(deletion_count == PRUNED_PER_OPERATION || delete_delayed_records(records, ledger_time_ms)?)
+            anyhow::Ok(time_ms.min(ledger_time_ms).saturating_sub(RESET_MARGIN_MS))
+        };
+        let mut next_key = Some(Table::Signed.build_key(&[]));
+        while let Some(key) = next_key {
+            let delete = move |records: Records| delete_signatures(records, &key, find_end_ms(records)?);
+            next_key = self.database.run_operation(delete).await?;
+        }
+        let prune_some = move |records: Records| {
+            Ok(delete_records(records, Table::Deletions, find_end_ms(records)?)?
+                || delete_delayed_records(records, ledger_time_ms)?)
         };
         while self.database.run_operation(prune_some).await? {}
         Ok(())
@@ -393,63 +415,82 @@ fn advance_cursor(records: Records, position: u64, ledger_time_ms: u64) -> Resul
     store_cursor(records, Cursor { position, ledger_time_ms: ledger_time_ms.max(stored_time_ms) })
 }
 
+/// Indexes verified entries of the bank. It is safe to repeat.
 pub(super) fn record_entries(records: Records, entries: &[(u64, Entry)]) -> Result<()> {
-    entries.iter().try_for_each(|(position, entry)| record_entry(records, *position, entry))
+    for (position, entry) in entries {
+        if !is_indexed(records, *position)? {
+            PreparedEntry::new(*position, entry)
+                .iter()
+                .try_for_each(|prepared| prepared.record(records, entry))?;
+        }
+    }
+    Ok(())
 }
 
-/// Indexes a verified entry of the bank. It is safe to repeat.
-pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Result<()> {
-    let EntryBody::Batch { batch, .. } = &entry.body else { return Ok(()) };
-    let entry_key = Table::Entries.build_number_key(position, &[]);
-    if records.find_value::<EntryTime>(&entry_key)?.is_some() {
-        return Ok(());
-    }
-    records.put_value(&entry_key, &compute_entry_time_ms(entry))?;
-    if let Some(withdrawal) = find_withdrawal(entry) {
-        let min_ledger_size = withdrawal.min_ledger_size.min(position + 1);
-        record_published_withdrawal(records, &withdrawal.message, min_ledger_size, entry)?;
-    }
-    let signed_hash = compute_signed_hash(batch);
-    // Any other copy now only gets this entry's receipt.
-    records.remove_key(&Table::Signed.build_key(&[&signed_hash.0]))?;
-    let mut keys = vec![entry_key];
-    if !is_conflict(entry) {
-        let (batch_id, content) = (batch.batch_id.clone(), BatchContent::from_batch(batch));
-        let rejected_count = batch.transfers.len() - entry.count_settled_transfers();
-        let stated_times = Trailing(batch.transaction_ids.as_ref().and_then(|ids| ids.stated_times));
-        keys.push(Table::Batches.build_id_key(&batch_id, &position.to_be_bytes()));
-        records.put_value(
-            &keys[1],
-            &OrderedBatch { position, batch_id, signed_hash, content, rejected_count, stated_times },
-        )?;
-    }
-    let transfers = entry.list_settled_transfers(position).map(|settled| settled.transfer);
-    let transfer_keys = transfers.filter(|transfer| transfer.uetr.is_some()).map(TransferKey::from_transfer);
-    keys.extend(record_cancellation(records, entry)?);
-    keys.extend(record_settlements(records, position, batch, transfer_keys)?);
-    if let Some(TransactionIds { value_date, digests, .. }) = &batch.transaction_ids {
+fn is_indexed(records: Records, position: u64) -> Result<bool> {
+    Ok(records.find_value_length(&Table::Entries.build_number_key(position, &[]))?.is_some())
+}
+
+/// The records of a verified entry of the bank.
+pub(super) struct PreparedEntry {
+    position: u64,
+    signed_hash: Hash,
+    records: PreparedRecords,
+}
+
+impl PreparedEntry {
+    /// Returns `None` for an entry without a batch.
+    pub fn new(position: u64, entry: &Entry) -> Option<Self> {
+        let (batch, mut records) = (entry.as_batch()?, PreparedRecords::default());
+        let signed_hash = compute_signed_hash(batch);
+        records.add_record(&Table::Entries.build_number_key(position, &[]), &compute_entry_time_ms(entry));
+        if !is_conflict(entry) {
+            let (batch_id, content) = (batch.batch_id.clone(), BatchContent::from_batch(batch));
+            let rejected_count = batch.transfers.len() - entry.count_settled_transfers();
+            let stated_times = Trailing(batch.transaction_ids.as_ref().and_then(|ids| ids.stated_times));
+            records.add_record(
+                &Table::Batches.build_id_key(&batch_id, &position.to_be_bytes()),
+                &OrderedBatch { position, batch_id, signed_hash, content, rejected_count, stated_times },
+            );
+        }
+        list_cancellation_keys(entry).for_each(|key| records.add_record(&key, &()));
+        let mut settlement = Settlement {
+            position,
+            batch_id: batch.batch_id.clone(),
+            date: batch.date,
+            key: TransferKey::default(),
+        };
         for SettledTransfer { transfer_index: index, transfer, .. } in entry.list_settled_transfers(position)
         {
+            settlement.key = TransferKey::from_transfer(transfer);
+            settlement.add_by_uetr(&mut records);
+            let Some(TransactionIds { value_date, digests, .. }) = &batch.transaction_ids else { continue };
             let Some(&Some(TransactionDigest(digest))) = digests.get(index) else { continue };
-            let key = TransferKey {
-                transaction: Some(digest),
-                value_date: Some(*value_date),
-                ..TransferKey::from_transfer(transfer)
-            };
-            let identifier = encode(&Identifier::Transaction { digest, has_own_uetr: key.has_own_uetr });
-            let record_key = Table::Transactions.build_key(&[
+            (settlement.key.transaction, settlement.key.value_date) = (Some(digest), Some(*value_date));
+            let identifier =
+                encode(&Identifier::Transaction { digest, has_own_uetr: settlement.key.has_own_uetr });
+            let key = Table::Transactions.build_key(&[
                 &identifier,
                 &position.to_be_bytes(),
                 &(index as u32).to_be_bytes(),
             ]);
-            records.put_value(
-                &record_key,
-                &Settlement { position, batch_id: batch.batch_id.clone(), date: batch.date, key },
-            )?;
-            keys.push(record_key);
+            records.add_record(&key, &settlement);
         }
+        Some(Self { position, signed_hash, records })
     }
-    schedule_deletion(records, Table::Deletions, entry.time_ms + RETENTION_MS, &keys)
+
+    /// Indexes `entry`, from which it was built. It is safe to repeat.
+    pub fn record(&self, records: Records, entry: &Entry) -> Result<()> {
+        if is_indexed(records, self.position)? {
+            return Ok(());
+        }
+        if let Some(withdrawal) = find_withdrawal(entry) {
+            let min_ledger_size = withdrawal.min_ledger_size.min(self.position + 1);
+            record_published_withdrawal(records, &withdrawal.message, min_ledger_size, entry)?;
+        }
+        remove_signature(records, self.signed_hash)?;
+        put_until(records, Table::Deletions, entry.time_ms + RETENTION_MS, &self.records, &[])
+    }
 }
 
 /// Indexes the transaction ids of a payment that version 0.1.0 or a library signed, with no UETR for them.
@@ -466,26 +507,12 @@ pub(super) fn record_transaction_ids(records: Records, payment: &Payment, receip
         return Ok(());
     }
     let identity = payment.compute_identity();
-    let transfer_keys = indexes.into_iter().map(|index| identity.transfers[index].0);
-    let keys = record_settlements(records, receipt.position, &payment.batch, transfer_keys)?;
-    schedule_deletion(records, Table::DelayedDeletions, receipt.entry.time_ms + RETENTION_MS, &keys)
-}
-
-/// Returns the keys that it wrote.
-fn record_settlements(
-    records: Records,
-    position: u64,
-    batch: &Batch,
-    transfers: impl Iterator<Item = TransferKey>,
-) -> Result<Vec<Vec<u8>>> {
-    let mut transfers = Vec::from_iter(transfers.filter_map(|key| Some((key.uetr?, key))));
-    transfers.sort_unstable_by_key(|(uetr, _)| *uetr);
-    let record_settlement = |(uetr, key): (Uetr, TransferKey)| {
-        let record_key = Table::Settlements.build_key(&[&uetr.0, &position.to_be_bytes()]);
-        let settlement = Settlement { position, batch_id: batch.batch_id.clone(), date: batch.date, key };
-        records.put_value(&record_key, &settlement).map(|()| record_key)
-    };
-    transfers.into_iter().map(record_settlement).collect()
+    let (position, Batch { batch_id, date, .. }) = (receipt.position, &payment.batch);
+    let mut prepared = PreparedRecords::default();
+    for (key, _) in indexes.into_iter().map(|index| identity.transfers[index]) {
+        Settlement { position, batch_id: batch_id.clone(), date: *date, key }.add_by_uetr(&mut prepared);
+    }
+    put_until(records, Table::DelayedDeletions, receipt.entry.time_ms + RETENTION_MS, &prepared, &[])
 }
 
 /// Returns the batches that took any spelling of `batch_id`, oldest first, with their signed hashes.

@@ -100,11 +100,16 @@ pub(super) enum Table {
     Cancellations = 60,
     /// The `ForeignDebits`.
     ForeignDebits = 61,
+    /// The `StreakRecord` at the end of the last scan.
+    Streak = 70,
 }
 
 impl Table {
     pub fn build_key(self, parts: &[&[u8]]) -> Vec<u8> {
-        std::iter::once(self as u8).chain(parts.iter().copied().flatten().copied()).collect()
+        let mut key = Vec::with_capacity(1 + parts.iter().map(|part| part.len()).sum::<usize>());
+        key.push(self as u8);
+        parts.iter().for_each(|part| key.extend_from_slice(part));
+        key
     }
 
     /// With an empty `suffix`, returns the prefix of the keys of every spelling of `batch_id`.
@@ -146,7 +151,7 @@ enum SearchKey {
 static LAYOUTS: [(Placement, SearchKey); 256] = {
     let mut layouts = [(Placement::Run, SearchKey::Whole); 256];
     layouts[Table::Payments as usize] = (Placement::ValueFile, SearchKey::BatchId);
-    layouts[Table::Results as usize] = (Placement::ValueFile, SearchKey::Whole);
+    layouts[Table::Results as usize] = (Placement::ValueFile, SearchKey::BatchId);
     layouts[Table::Finished as usize] = (Placement::ValueFile, SearchKey::Whole);
     layouts[Table::Claims as usize] = (Placement::ValueFile, SearchKey::Whole);
     layouts[Table::ClaimedBatches as usize] = (Placement::ValueFile, SearchKey::BatchId);
@@ -165,6 +170,11 @@ static LAYOUTS: [(Placement, SearchKey); 256] = {
 
 pub(super) fn get_placement(key: &[u8]) -> Placement {
     LAYOUTS[usize::from(key[0])].0
+}
+
+/// Whether the table is large, has random keys, and is searched only by its search key.
+pub(super) fn is_hashed(key: &[u8]) -> bool {
+    matches!(LAYOUTS[usize::from(key[0])], (Placement::ValueFile, SearchKey::Length(_) | SearchKey::BatchId))
 }
 
 /// Returns the search key that all keys with `prefix` share, if they do.

@@ -1,19 +1,22 @@
 //! Collects the input of the table from the claims and from the index of the history.
 
-use std::collections::{HashMap, HashSet, hash_map::Entry};
+use std::{cell::LazyCell, collections::hash_map::Entry};
 
 use anyhow::{Context, Result};
+use foldhash::{HashMap, HashSet};
 use meridel_types::{DAY_MS, Date, Hash, Uetr, decode, encode, normalize_batch_id};
 
 use super::{
-    claims::{Claim, StoredContent, find_signature, is_pending},
+    claims::{Claim, StoredContent, is_pending},
     history::{self, Settlement},
     keys::{Table, get_final_number},
     records::Records,
+    signatures::find_signature,
 };
 use crate::{
     classification::{
-        Classification, Identifier, Known, KnownBatch, KnownTransfer, Status, classify_message,
+        Classification, Identifier, Known, KnownBatch, KnownTransfer, MAX_SCANNED_COUNT, Status,
+        classify_message,
     },
     identity::{BatchContent, Identity, SimilarPolicy, TransferKey},
     message::Payment,
@@ -50,13 +53,13 @@ impl<'a> KnownReader<'a> {
             ledger_time_ms,
             end_sequence: u64::MAX,
             own_sequences: Vec::new(),
-            claims: HashMap::new(),
+            claims: HashMap::default(),
         }
     }
 
     /// Returns the last ledger time at which a signed copy without an entry in the index can settle.
     pub fn find_signature_end_ms(&self, signed_hash: Hash) -> Result<Option<u64>> {
-        Ok(find_signature(self.records, signed_hash)?.map(|(last_ms, _)| last_ms))
+        Ok(find_signature(self.records, signed_hash)?.map(|copies| copies.last_ms))
     }
 
     /// Whether a node may hold a signed copy that can still settle.
@@ -179,9 +182,18 @@ impl<'a> KnownReader<'a> {
     /// Without `includes_settled`, it returns only the transfers that are held or pending.
     pub fn read_known(&mut self, message: &Identity, includes_settled: bool) -> Result<Known> {
         let mut known = Known { batches: self.read_batches(message)?, ..Known::default() };
+        let list_classes = |(key, _): &(TransferKey, _)| {
+            let transaction = key.transaction;
+            key.select_classes(message.similar_policy).map(move |class| (transaction, class))
+        };
+        let classes = LazyCell::new(|| HashSet::from_iter(message.transfers.iter().flat_map(list_classes)));
+        let may_be_related = |key: &TransferKey| {
+            key.list_classes().into_iter().any(|class| classes.contains(&(key.transaction, class)))
+        };
+        known.transfers.reserve(message.transfers.len());
         for identifier in message.transfers.iter().flat_map(|(key, _)| key.list_related_identifiers()) {
             if let Entry::Vacant(entry) = known.transfers.entry(identifier) {
-                entry.insert(self.read_claimed_transfers(identifier, includes_settled)?);
+                entry.insert(self.read_claimed_transfers(identifier, includes_settled, &may_be_related)?);
             }
         }
         if includes_settled {
@@ -194,14 +206,24 @@ impl<'a> KnownReader<'a> {
         &mut self,
         identifier: Identifier,
         includes_settled: bool,
+        may_be_related: &impl Fn(&TransferKey) -> bool,
     ) -> Result<Vec<KnownTransfer>> {
         let (prefix, mut transfers) =
             (Table::ClaimedTransfers.build_key(&[&encode(&identifier)]), Vec::new());
         // The history itself answers a search for a UETR.
         let includes_settled = includes_settled && matches!(identifier, Identifier::Transaction { .. });
         // A claim knows more about its transfer than the entry does.
-        let (mut claimed, mut allowed) = (HashSet::new(), HashSet::new());
-        for (record_key, key) in self.records.list_prefix::<TransferKey>(&prefix)? {
+        let (mut claimed, mut allowed) = (HashSet::default(), HashSet::default());
+        // Each claim costs further searches, and many files may have repeated a transaction id.
+        let is_skipped = |count: usize, key: &TransferKey| {
+            count > MAX_SCANNED_COUNT
+                && matches!(identifier, Identifier::Transaction { .. })
+                && !may_be_related(key)
+        };
+        let mut claims = self.records.list_prefix::<TransferKey>(&prefix)?;
+        let claim_count = claims.len();
+        claims.retain(|(_, key)| !is_skipped(claim_count, key));
+        for (record_key, key) in claims {
             let sequence = get_final_number(&record_key);
             if self.own_sequences.contains(&sequence) {
                 continue;
@@ -234,7 +256,10 @@ impl<'a> KnownReader<'a> {
         }
         if includes_settled {
             let signed = history::list_transactions(self.records, identifier)?;
-            transfers.extend(signed.into_iter().filter(|known| !claimed.contains(&known.key.uetr)));
+            let count = claim_count.max(signed.len());
+            let is_added =
+                |known: &KnownTransfer| !claimed.contains(&known.key.uetr) && !is_skipped(count, &known.key);
+            transfers.extend(signed.into_iter().filter(is_added));
             // The history, and the claim of a retry, show such a transfer without its sender's declaration.
             transfers.retain(|known| !allowed.contains(&(known.key.uetr, known.batch_id.clone())));
         }

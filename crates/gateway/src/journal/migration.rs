@@ -10,19 +10,20 @@ use meridel_types::{Batch, EntryBody, Receipt, Signature, SignedBatch, Uetr, dec
 use rusqlite::Row;
 
 use super::{
-    claims::{Claim, get_deletion_ms, insert_claim, is_pending, record_signature},
+    claims::{Claim, get_deletion_ms, insert_claim, is_pending, prepare_claim},
     history::record_transaction_ids,
     keys::{Table, get_final_number},
     lost_signatures::mark_lost_signatures,
     payments::{StoredPayment, insert_payment, load_payment, record_result},
     readings::mark_pending_unverified,
     records::Records,
+    signatures::{SignedCopies, record_signature},
     token_usage::store_usage,
     withdrawals::{mark_uncancelled_withdrawals, record_unpublished_withdrawal},
 };
 use crate::{
     classification::Duplicate,
-    identity::SimilarPolicy,
+    identity::{SimilarPolicy, compute_signed_hash},
     message::{Payment, Priority},
     result::{PaymentResult, Refusal},
 };
@@ -84,7 +85,7 @@ fn complete_payments(records: Records) -> Result<()> {
         if result.as_ref().is_none_or(PaymentResult::holds_batch_id)
             && records.find_value::<Claim>(&Table::Claims.build_number_key(sequence, &[]))?.is_none()
         {
-            insert_claim(records, payment, &payment.compute_identity(), sequence)?;
+            insert_claim(records, payment, &prepare_claim(payment, &payment.compute_identity()), sequence)?;
             if let Some(receipt) = result.as_ref().and_then(PaymentResult::get_receipt) {
                 record_transaction_ids(records, payment, receipt)?;
             }
@@ -149,7 +150,9 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
                 let may_be_signed =
                     is_signed.unwrap_or(batch.transfers.iter().all(|transfer| transfer.uetr.is_none()));
                 if may_be_signed {
-                    record_signature(records, &payment, batch.expires_at_ms, u64::MAX)
+                    let copy =
+                        SignedCopies { last_ms: batch.expires_at_ms, ledger_size: u64::MAX, streak: None };
+                    record_signature(records, compute_signed_hash(batch), batch.get_window_ms().end, copy)
                 } else {
                     Ok(())
                 }

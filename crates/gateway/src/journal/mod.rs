@@ -26,7 +26,9 @@ mod readings;
 mod records;
 mod restore;
 mod retention;
+mod signatures;
 mod store;
+mod streak;
 mod timing;
 mod token_usage;
 mod withdrawals;
@@ -51,6 +53,7 @@ pub(crate) use self::{
     lost_signatures::LedgerView,
     payments::{PendingPayment, StoredPayment},
     readings::PaymentRequest,
+    streak::Streak,
     withdrawals::{Withdrawal, WithdrawnMessage},
 };
 pub use self::{backup::BackupSummary, database::DatabaseExit, locks::GatewayLock};

@@ -12,11 +12,11 @@ use serde::Deserialize;
 use super::{
     Journal,
     cancellations::has_withdrawal_request,
-    claims::{allocate_sequence, insert_claim, is_pending, remove_claim},
-    history::{record_entry, record_transaction_ids},
+    claims::{allocate_sequence, insert_claim, is_pending, prepare_claim, remove_claim},
+    history::{PreparedEntry, record_transaction_ids},
     keys::{Table, get_final_number},
     readings::remove_reading,
-    records::Records,
+    records::{Encoded, PreparedRecords, Records},
     restore::{is_suspended, remove_suspension},
     retention::PRUNED_PER_OPERATION,
     timing::MAX_HOLD_DAYS,
@@ -27,6 +27,9 @@ use crate::{
     message::{Delivery, Origin, Payment, Priority},
     result::PaymentResult,
 };
+
+/// Pruning reads each result, which has every transfer.
+const PRUNED_BYTES_PER_OPERATION: usize = 1 << 20;
 
 pub(crate) struct StoredPayment {
     /// Increases in the order of acceptance.
@@ -58,7 +61,7 @@ struct Description(
     bool,
 );
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshDeserialize)]
 pub(super) struct PaymentRecord {
     sequence: u64,
     batch: Batch,
@@ -97,7 +100,8 @@ impl Journal {
             let mut payment = read_payment(records, &payment.batch.batch_id)?.payment;
             refund_token(records, &payment, None)?;
             Arc::make_mut(&mut payment).origin.iter_mut().for_each(|origin| origin.is_charged = false);
-            store_payment(records, sequence, &payment).map(|()| payment)
+            let key = build_key(Table::Payments, &payment.batch.batch_id);
+            records.put_value(&key, &(sequence, encode_payment(&payment))).map(|()| payment)
         };
         self.database.run_operation(remove).await
     }
@@ -129,29 +133,32 @@ impl Journal {
         result: PaymentResult,
         ledger_time_ms: u64,
     ) -> Result<(), Error> {
-        // The entry is indexed after the commit, so that its UETRs delay no answer, and before any
-        // later report reads the index. After a crash in between, the next scan indexes it.
-        let (database, receipt) = (self.database.clone(), result.get_receipt().cloned());
-        let index_entry = move |()| {
-            if let Some(Receipt { position, entry, .. }) = receipt {
-                drop(database.run_operation(move |records| record_entry(records, position, &entry)));
+        let entry = result.get_receipt().map(|receipt| PreparedEntry::new(receipt.position, &receipt.entry));
+        let encoded = encode_result(&result, ledger_time_ms);
+        let record = move |records: Records| {
+            match (sequence, result.get_receipt()) {
+                (Some(sequence), _) => store_result(records, sequence, &payment, &result, &encoded)?,
+                (None, Some(receipt)) => record_transaction_ids(records, &payment, receipt)?,
+                (None, None) => {}
             }
+            std::iter::zip(entry.flatten(), result.get_receipt())
+                .try_for_each(|(prepared, receipt)| prepared.record(records, &receipt.entry))
         };
-        let record = move |records: Records| match (sequence, result) {
-            (Some(sequence), result) => record_result(records, sequence, &payment, result, ledger_time_ms),
-            (None, PaymentResult::Ordered(receipt)) => record_transaction_ids(records, &payment, &receipt),
-            (None, PaymentResult::Refused(_)) => Ok(()),
-        };
-        self.database.run_with_callback(record, index_entry).await
+        self.database.run_operation(record).await
     }
 
     /// Forgets the payments that finished before the ledger time `cutoff_ms`, and never a pending one.
     pub(crate) async fn prune_payments(&self, cutoff_ms: u64) -> Result<(), Error> {
         let prune_some = move |records: Records| {
             let [start, end] = [0, cutoff_ms].map(|time_ms| Table::Finished.build_number_key(time_ms, &[]));
-            let finished: Vec<(_, String)> = records.list_range(&start, &end, PRUNED_PER_OPERATION)?;
-            finished.iter().try_for_each(|(_, batch_id)| delete_finished_payment(records, batch_id))?;
-            Ok(finished.len() == PRUNED_PER_OPERATION)
+            let mut byte_count = 0;
+            for (_, batch_id) in records.list_range::<String>(&start, &end, PRUNED_PER_OPERATION / 3)? {
+                byte_count += delete_finished_payment(records, &batch_id)?;
+                if byte_count >= PRUNED_BYTES_PER_OPERATION {
+                    break;
+                }
+            }
+            Ok(byte_count > 0)
         };
         while self.database.run_operation(prune_some).await? {}
         Ok(())
@@ -225,25 +232,54 @@ impl StoredPayment {
     }
 }
 
-/// Returns the sequence number of the new pending payment, which takes its identifiers.
+/// The records of a payment that has no sequence number yet.
+pub(super) struct NewPayment {
+    /// From [`encode_payment`].
+    encoded: Encoded,
+    claim: PreparedRecords,
+}
+
+impl NewPayment {
+    pub fn new(payment: &Payment, identity: &Identity) -> Self {
+        Self { encoded: encode_payment(payment), claim: prepare_claim(payment, identity) }
+    }
+
+    /// Returns the sequence number of the new pending payment, which takes its identifiers.
+    pub fn insert(&self, records: Records, payment: &Payment, expires_at_ms: Option<u64>) -> Result<u64> {
+        let (sequence, batch_id) = (allocate_sequence(records)?, &payment.batch.batch_id);
+        records.put_value(&Table::Pending.build_number_key(sequence, &[]), &(batch_id, expires_at_ms))?;
+        records.put_value(&build_key(Table::Payments, batch_id), &(sequence, &self.encoded))?;
+        insert_claim(records, payment, &self.claim, sequence).map(|()| sequence)
+    }
+}
+
+/// See [`NewPayment::insert`].
 pub(super) fn insert_payment(
     records: Records,
     payment: &Payment,
     identity: &Identity,
     expires_at_ms: Option<u64>,
 ) -> Result<u64> {
-    let (sequence, batch_id) = (allocate_sequence(records)?, &payment.batch.batch_id);
-    records.put_value(&Table::Pending.build_number_key(sequence, &[]), &(batch_id, expires_at_ms))?;
-    store_payment(records, sequence, payment)?;
-    insert_claim(records, payment, identity, sequence).map(|()| sequence)
+    NewPayment::new(payment, identity).insert(records, payment, expires_at_ms)
 }
 
-fn store_payment(records: Records, sequence: u64, payment: &Payment) -> Result<()> {
+/// Returns a [`PaymentRecord`] without its sequence number.
+fn encode_payment(payment: &Payment) -> Encoded {
     let Payment { batch, original, window, similar_policy, priority, origin, delivery } = payment;
     let description =
-        serde_json::to_vec(&(original, window, similar_policy, priority, origin, delivery.is_some()))?;
-    let record = PaymentRecord { sequence, batch: batch.clone(), description };
-    records.put_value(&build_key(Table::Payments, &batch.batch_id), &record)
+        serde_json::to_vec(&(original, window, similar_policy, priority, origin, delivery.is_some()));
+    Encoded::new(&(batch, description.expect("it has no map with keys other than strings")))
+}
+
+/// Returns the ledger time, and a [`ResultRecord`].
+fn encode_result(result: &PaymentResult, ledger_time_ms: u64) -> (u64, Encoded) {
+    let record = match result {
+        PaymentResult::Ordered(receipt) => ResultRecord::Ordered(receipt.clone()),
+        PaymentResult::Refused(refusal) => {
+            ResultRecord::Refused(serde_json::to_vec(refusal).expect("it has no map"))
+        }
+    };
+    (ledger_time_ms, Encoded::new(&record))
 }
 
 /// Does nothing if the payment was withdrawn meanwhile.
@@ -254,6 +290,16 @@ pub(super) fn record_result(
     result: PaymentResult,
     ledger_time_ms: u64,
 ) -> Result<()> {
+    store_result(records, sequence, payment, &result, &encode_result(&result, ledger_time_ms))
+}
+
+fn store_result(
+    records: Records,
+    sequence: u64,
+    payment: &Payment,
+    result: &PaymentResult,
+    encoded: &(u64, Encoded),
+) -> Result<()> {
     if !is_pending(records, sequence)? {
         return Ok(());
     }
@@ -263,29 +309,25 @@ pub(super) fn record_result(
     if result.has_rejected_transfer() {
         refund_token(records, payment, result.get_receipt())?;
     }
-    let record = match result {
-        PaymentResult::Ordered(receipt) => {
-            record_transaction_ids(records, payment, &receipt)?;
-            ResultRecord::Ordered(receipt)
-        }
-        PaymentResult::Refused(refusal) => ResultRecord::Refused(serde_json::to_vec(&refusal)?),
-    };
+    result.get_receipt().iter().try_for_each(|receipt| record_transaction_ids(records, payment, receipt))?;
     let batch_id = &payment.batch.batch_id;
     remove_suspension(records, sequence)?;
     remove_reading(records, sequence)?;
     for table in [Table::Pending, Table::CancellationRequests] {
         records.remove_key(&table.build_number_key(sequence, &[]))?;
     }
-    records.put_value(&Table::Finished.build_number_key(ledger_time_ms, batch_id.as_bytes()), batch_id)?;
-    records.put_value(&build_key(Table::Results, batch_id), &(ledger_time_ms, record))
+    records.put_value(&Table::Finished.build_number_key(encoded.0, batch_id.as_bytes()), batch_id)?;
+    records.put_value(&build_key(Table::Results, batch_id), encoded)
 }
 
-pub(super) fn delete_finished_payment(records: Records, batch_id: &str) -> Result<()> {
+/// Returns the size of its result.
+pub(super) fn delete_finished_payment(records: Records, batch_id: &str) -> Result<usize> {
     let result_key = build_key(Table::Results, batch_id);
-    let (time_ms, _): (u64, ResultRecord) =
+    let (time_ms, result): (u64, Encoded) =
         records.find_value(&result_key)?.context("a result is missing")?;
     let finished_key = Table::Finished.build_number_key(time_ms, batch_id.as_bytes());
-    [finished_key, result_key, build_key(Table::Payments, batch_id)]
-        .iter()
-        .try_for_each(|key| records.remove_key(key))
+    for key in [finished_key, result_key, build_key(Table::Payments, batch_id)] {
+        records.remove_key(&key)?;
+    }
+    Ok(result.get_length())
 }

@@ -20,9 +20,55 @@ impl<T: BorshSerialize> BorshSerialize for Trailing<T> {
 
 impl<T: BorshDeserialize> BorshDeserialize for Trailing<T> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut bytes = Vec::new();
-        reader.read_to_end(&mut bytes)?;
+        let Encoded(bytes) = Encoded::deserialize_reader(reader)?;
         (!bytes.is_empty()).then(|| T::try_from_slice(&bytes)).transpose().map(Self)
+    }
+}
+
+/// The end of a value, as its bytes.
+pub(super) struct Encoded(Vec<u8>);
+
+impl Encoded {
+    pub fn new(value: &impl BorshSerialize) -> Self {
+        Self(encode(value))
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.0.len()
+    }
+}
+
+impl BorshSerialize for Encoded {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.0)
+    }
+}
+
+impl BorshDeserialize for Encoded {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes).map(|_| Self(bytes))
+    }
+}
+
+/// Records that the caller of an operation has encoded, which takes that work off the journal's one thread.
+#[derive(Default)]
+pub(super) struct PreparedRecords {
+    bytes: Vec<u8>,
+    /// The offsets of each record's key, its value and its end.
+    offsets: Vec<[usize; 3]>,
+}
+
+impl PreparedRecords {
+    pub fn add_record(&mut self, key: &[u8], value: &impl BorshSerialize) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(key);
+        value.serialize(&mut self.bytes).expect("encoding into memory fails only above 2^32 elements");
+        self.offsets.push([start, start + key.len(), self.bytes.len()]);
+    }
+
+    pub fn list_records(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
+        self.offsets.iter().map(|&[key, value, end]| (&self.bytes[key..value], &self.bytes[value..end]))
     }
 }
 
@@ -81,6 +127,16 @@ impl<'a> Records<'a> {
 
     pub fn put_value(self, key: &[u8], value: &impl BorshSerialize) -> Result<()> {
         self.store.borrow_mut().set_value(self.connection, key, Some(&encode(value)))
+    }
+
+    /// `suffix` completes each key.
+    pub fn put_prepared(self, prepared: &PreparedRecords, suffix: &[u8]) -> Result<()> {
+        let (mut store, mut key) = (self.store.borrow_mut(), Vec::new());
+        prepared.list_records().try_for_each(|(key_start, value)| {
+            key_start.clone_into(&mut key);
+            key.extend_from_slice(suffix);
+            store.set_value(self.connection, &key, Some(value))
+        })
     }
 
     pub fn remove_key(self, key: &[u8]) -> Result<()> {

@@ -1,14 +1,20 @@
 //! Deletes the index and the claims after their retention, by ledger time.
 
+use std::io;
+
 use anyhow::Result;
+use borsh::BorshSerialize;
 use meridel_types::{Batch, DAY_MS, Date};
 
-use super::{keys::Table, records::Records};
+use super::{
+    keys::Table,
+    records::{PreparedRecords, Records},
+};
 
 /// How long the identifiers of an ordered batch are remembered.
 pub(super) const RETENTION_MS: u64 = 90 * DAY_MS;
-/// Bounds the time for which pruning delays new payments.
-pub(super) const PRUNED_PER_OPERATION: usize = 16;
+/// An operation of pruning ends with the batch that reaches this many records, which bounds the wait of a payment.
+pub(super) const PRUNED_PER_OPERATION: usize = 512;
 /// A record that the history cannot restore is deleted only after runs on this many days have found it
 /// expired. A jump of ledger time counts as one day, so the record survives until the reset.
 const DELETION_DELAY_DAYS: u32 = 30;
@@ -33,7 +39,7 @@ pub(super) fn delete_delayed_records(records: Records, ledger_time_ms: u64) -> R
             }
             return Ok(false);
         }
-        if delete_records(records, Table::DelayedDeletions, mark_ms)? == PRUNED_PER_OPERATION {
+        if delete_records(records, Table::DelayedDeletions, mark_ms)? {
             return Ok(true);
         }
     }
@@ -41,13 +47,18 @@ pub(super) fn delete_delayed_records(records: Records, ledger_time_ms: u64) -> R
     records.put_value(&mark_key, &ledger_time_ms).map(|()| false)
 }
 
-pub(super) fn delete_records(records: Records, table: Table, end_ms: u64) -> Result<usize> {
-    let [start, end] = [0, end_ms].map(|time_ms| table.build_number_key(time_ms, &[]));
-    let deletions: Vec<(_, Vec<Vec<u8>>)> = records.list_range(&start, &end, PRUNED_PER_OPERATION)?;
-    for (key, keys) in &deletions {
-        keys.iter().chain([key]).try_for_each(|key| records.remove_key(key))?;
+/// Returns whether more may be due.
+pub(super) fn delete_records(records: Records, table: Table, end_ms: u64) -> Result<bool> {
+    let ([mut start, end], mut key_count) =
+        ([0, end_ms].map(|time_ms| table.build_number_key(time_ms, &[])), 0);
+    while key_count < PRUNED_PER_OPERATION {
+        let Some((key, keys)) = records.list_range::<Vec<Vec<u8>>>(&start, &end, 1)?.pop() else {
+            return Ok(false);
+        };
+        keys.iter().chain([&key]).try_for_each(|key| records.remove_key(key))?;
+        (start, key_count) = (key, key_count + keys.len() + 1);
     }
-    Ok(deletions.len())
+    Ok(true)
 }
 
 /// `table` is `Deletions` or `DelayedDeletions`.
@@ -59,4 +70,32 @@ pub(super) fn schedule_deletion(
 ) -> Result<()> {
     keys.first()
         .map_or(Ok(()), |first_key| records.put_value(&table.build_number_key(time_ms, first_key), &keys))
+}
+
+/// Puts `prepared` with `suffix`, and schedules their deletion as [`schedule_deletion`] does.
+pub(super) fn put_until(
+    records: Records,
+    table: Table,
+    time_ms: u64,
+    prepared: &PreparedRecords,
+    suffix: &[u8],
+) -> Result<()> {
+    let Some((first_key, _)) = prepared.list_records().next() else { return Ok(()) };
+    records.put_prepared(prepared, suffix)?;
+    records
+        .put_value(&table.build_key(&[&time_ms.to_be_bytes(), first_key, suffix]), &KeyList(prepared, suffix))
+}
+
+/// Is encoded like the vector of the keys, each with the suffix.
+struct KeyList<'a>(&'a PreparedRecords, &'a [u8]);
+
+impl BorshSerialize for KeyList<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self(prepared, suffix) = self;
+        (prepared.list_records().len() as u32).serialize(writer)?;
+        prepared.list_records().try_for_each(|(key, _)| {
+            ((key.len() + suffix.len()) as u32).serialize(writer)?;
+            writer.write_all(key).and_then(|()| writer.write_all(suffix))
+        })
+    }
 }

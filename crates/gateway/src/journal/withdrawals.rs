@@ -11,12 +11,12 @@ use meridel_types::{BankId, CancellationKey, CancelledBatch, Entry, Error, Hash,
 use super::{
     Journal, StoredPayment,
     cancellations::{CancellationRequest, has_withdrawal_request, store_request},
-    claims::{find_signature, remove_revoked_signature},
     keys::{Table, get_final_number},
     known::{KnownReader, is_retry},
     payments::{find_payment, list_payments, record_result},
     readings::is_unverified,
     records::{Records, Trailing},
+    signatures::{find_signature, remove_revoked_signature},
 };
 use crate::{
     classification::{KnownBatch, Status},
@@ -188,8 +188,7 @@ fn withdraw_payment(
 fn is_revocable(records: Records, stored: &StoredPayment, reader: &mut KnownReader) -> Result<bool> {
     let signed_hash = compute_signed_hash(&stored.payment.batch);
     // A signature of version 1 has no history check, so only its expiry ends it.
-    let has_check =
-        find_signature(records, signed_hash)?.is_some_and(|(_, ledger_size)| ledger_size < u64::MAX);
+    let has_check = find_signature(records, signed_hash)?.is_some_and(|copies| copies.ledger_size < u64::MAX);
     Ok(is_unverified(records, stored.sequence)?
         && (has_check || !reader.may_settle(signed_hash)?)
         && reader.find_ordered_copy(&stored.payment.compute_identity())?.is_none())
@@ -252,7 +251,7 @@ pub(super) fn record_published_withdrawal(
             continue;
         }
         // The journal that withdrew it may have been an older copy, without this one's signature.
-        remove_revoked_signature(records, &payment, min_ledger_size, time_ms)?;
+        remove_revoked_signature(records, compute_signed_hash(&payment.batch), min_ledger_size, time_ms)?;
         if !KnownReader::new(records, Some(time_ms)).was_sent(&payment)? {
             let result = PaymentResult::Refused(Refusal::from_withdrawal());
             record_result(records, sequence, &payment, result, time_ms)?;
@@ -314,7 +313,11 @@ mod tests {
     use crate::{
         classification::tests::parse_timed_payment,
         identity::SimilarPolicy,
-        journal::{claims::record_signature, payments::insert_payment, records::run_with_records},
+        journal::{
+            payments::insert_payment,
+            records::run_with_records,
+            signatures::{SignedCopies, record_signature},
+        },
         message::Origin,
     };
 
@@ -333,7 +336,8 @@ mod tests {
             let time_ms = payment.window.get_earliest_ms() + 1000;
             payment.origin =
                 Some(Origin { token: String::new(), accepted_at_ms: time_ms, is_charged: false });
-            record_signature(records, &payment, time_ms - 1, 0).unwrap();
+            let copy = SignedCopies { last_ms: time_ms - 1, ledger_size: 0, streak: None };
+            record_signature(records, compute_signed_hash(&payment.batch), u64::MAX, copy).unwrap();
             insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
             for ledger_time_ms in [Some(time_ms), None] {
                 let stored = find_payment(records, &payment.batch.batch_id).unwrap().unwrap();

@@ -9,10 +9,14 @@ use meridel_client::ClientError;
 use meridel_types::{Batch, Date, ErrorCode, KeyHandle, LedgerCommitment, SignedBatch};
 use tokio::{
     sync::oneshot,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout_at},
 };
 
-use super::{FENCE_CAUSE, Submitter, reader::LedgerRead};
+use super::{
+    FENCE_CAUSE, Submitter,
+    ordinary::{LastRead, ReusableRead},
+    reader::LedgerRead,
+};
 use crate::{
     driver::is_stale_check,
     journal::{Attempt, Delay, Expiry, LedgerView, Verdict},
@@ -76,11 +80,12 @@ fn find_hold<'a>(
 
 impl Submitter {
     pub(super) async fn run_rounds(self: Arc<Self>) {
-        let mut recorded_view = None;
+        let (mut recorded_view, mut last_read) = (None, LastRead::default());
         loop {
-            match self.run_round(&mut recorded_view).await {
-                Ok(ledger_time_ms) => self.wait_for_work(ledger_time_ms).await,
+            match self.run_round(&mut recorded_view, &mut last_read).await {
+                Ok(ledger_time_ms) => self.wait_for_work(ledger_time_ms, &last_read).await,
                 Err(error) => {
+                    last_read.discard();
                     let reason = format!("{error:#}");
                     if self.lock_queue().set_round_failure(Some(reason.clone())) {
                         tracing::warn!(?reason, "no payment can be checked");
@@ -91,18 +96,27 @@ impl Submitter {
         }
     }
 
-    async fn wait_for_work(&self, ledger_time_ms: u64) {
+    /// Returns once the next round is due, and signs the ordinary payments until then.
+    async fn wait_for_work(self: &Arc<Self>, ledger_time_ms: u64, last_read: &LastRead) {
         let release_ms = self.lock_queue().find_next_release_ms(ledger_time_ms);
         let hold_delay = release_ms.map(|release_ms| Duration::from_millis(release_ms - ledger_time_ms));
         let has_work = |queue: &mut Queue| {
             queue.has_finished_barrier() || !queue.list_candidates(ledger_time_ms, Instant::now()).is_empty()
         };
-        let wait = async {
-            while !has_work(&mut self.lock_queue()) {
-                self.queue_change.notified().await;
+        let mut deadline =
+            Instant::now() + hold_delay.unwrap_or(SCAN_INTERVAL).clamp(MIN_HOLD_DELAY, SCAN_INTERVAL);
+        while Instant::now() < deadline {
+            if let Some(renewal) = self.sign_ordinary_payments(last_read).await {
+                deadline = deadline.min(renewal);
+                if self.lock_queue().needs_read() {
+                    return;
+                }
+            } else if has_work(&mut self.lock_queue()) {
+                return;
+            } else {
+                let _ = timeout_at(deadline, self.queue_change.notified()).await;
             }
-        };
-        let _ = timeout(hold_delay.unwrap_or(SCAN_INTERVAL).clamp(MIN_HOLD_DELAY, SCAN_INTERVAL), wait).await;
+        }
     }
 
     /// Indexes the history up to `ledger`. That can take long, so it keeps the fence up to date meanwhile.
@@ -164,16 +178,22 @@ impl Submitter {
     }
 
     /// Returns the ledger time of the round. `recorded_view` saves most rounds a call of the journal.
-    async fn run_round(self: &Arc<Self>, recorded_view: &mut Option<LedgerView>) -> Result<u64> {
+    async fn run_round(
+        self: &Arc<Self>,
+        recorded_view: &mut Option<LedgerView>,
+        last_read: &mut LastRead,
+    ) -> Result<u64> {
         // The read is fresh only for the payments that were accepted before it.
         let start = Instant::now();
-        let LedgerRead { ledger, clock, payment_key, view, .. } = self.reader.read_ledger().await?;
+        let LedgerRead { ledger, clock, payment_key, view, .. } =
+            self.sign_during(last_read, self.reader.read_ledger()).await?;
+        last_read.discard_if_later_than(ledger.time_ms);
         if *recorded_view != Some(view) {
             self.driver.journal.record_view(view).await?;
             *recorded_view = Some(view);
         }
         self.store_expiries(clock).await?;
-        self.index_history(ledger).await?;
+        self.sign_during(last_read, self.index_history(ledger)).await?;
         ensure!(!clock.is_ahead(), TimeAheadError);
         let payment_key = payment_key.filter(|_| !self.reader.is_fenced()).context(FENCE_CAUSE)?;
         if matches!(*payment_key, KeyHandle::External(_)) {
@@ -188,6 +208,8 @@ impl Submitter {
         self.start_attempts(&candidates, ledger, &payment_key).await?;
         self.lock_queue().set_round_failure(None);
         self.has_completed_round.send_replace(true);
+        let streak = self.driver.journal.find_streak().filter(|streak| streak.signer_id == self.signer_id);
+        last_read.replace(ReusableRead { start, ledger, clock, payment_key }, streak);
         Ok(ledger.time_ms)
     }
 
@@ -209,7 +231,7 @@ impl Submitter {
                 let expires_at_ms = payment.compute_expiry_ms(ledger.time_ms, self.validity_ms);
                 // An HSM can fail, so the journal records its signature only once there is one.
                 let has_key = !is_external && !self.lock_queue().is_behind_barrier(candidate);
-                let attempt = Attempt { payment, sequence, ledger, expires_at_ms, has_key };
+                let attempt = Attempt { payment, sequence, ledger, expires_at_ms, has_key, streak: None };
                 (self.driver.journal.check_payment(attempt.clone()), attempt)
             };
             for ((check, mut attempt), candidate) in
@@ -242,12 +264,14 @@ impl Submitter {
                         continue;
                     }
                     // Another client has paid it, so it is a retry, which is free.
-                    (Verdict::Retry { .. }, _)
+                    (&Verdict::Retry { position }, _)
                         if !candidate.may_be_signed
                             && attempt.payment.origin.as_ref().is_some_and(|origin| origin.is_charged) =>
                     {
-                        attempt.payment =
-                            self.driver.journal.remove_charge(sequence, attempt.payment).await?;
+                        if !(candidate.has_streak_signature && self.has_signed_entry(position).await?) {
+                            attempt.payment =
+                                self.driver.journal.remove_charge(sequence, attempt.payment).await?;
+                        }
                         self.lock_queue().start_resolution(sequence);
                     }
                     (Verdict::Sign { .. } | Verdict::Wait(Delay::NoKey { .. }), _) => {
@@ -257,16 +281,8 @@ impl Submitter {
                     (Verdict::Refuse(_), _) => self.lock_queue().start_refusal(sequence),
                     _ => self.lock_queue().start_resolution(sequence),
                 }
-                let (turn_end_sender, turn_end) = oneshot::channel();
                 let is_awaited = matches!(verdict, Verdict::Wait(Delay::NoKey { .. }));
-                let turn = SigningTurn { payment_key: Arc::clone(payment_key), _end: turn_end_sender };
-                let (submitter, counts) = (Arc::clone(self), (sequence, candidate.failure_count));
-                tokio::spawn(async move {
-                    match submitter.run_attempt(&attempt, verdict, turn, conditions, counts).await {
-                        Some(result) => submitter.finish_payment(sequence, &attempt.payment, result),
-                        None => submitter.update_queue(|queue| queue.repeat_attempt(sequence)),
-                    }
-                });
+                let turn_end = self.spawn_attempt(candidate, attempt, verdict, conditions, payment_key);
                 if is_awaited {
                     let _ = turn_end.await;
                 }
@@ -279,6 +295,32 @@ impl Submitter {
         Ok(())
     }
 
+    async fn has_signed_entry(&self, position: u64) -> Result<bool> {
+        let entry = self.client.get_committed_receipt(position).await?.entry;
+        Ok(entry.as_batch().and_then(|batch| batch.signer).is_some_and(|signer| signer.id == self.signer_id))
+    }
+
+    /// Carries out the verdict in a task of its own. The result completes once the key is free.
+    pub(super) fn spawn_attempt(
+        self: &Arc<Self>,
+        candidate: &Candidate,
+        attempt: Attempt,
+        verdict: Verdict,
+        conditions: ChainConditions,
+        payment_key: &Arc<KeyHandle>,
+    ) -> oneshot::Receiver<()> {
+        let ((turn_end_sender, turn_end), sequence) = (oneshot::channel(), candidate.sequence);
+        let turn = SigningTurn { payment_key: Arc::clone(payment_key), _end: turn_end_sender };
+        let (submitter, counts) = (Arc::clone(self), (sequence, candidate.failure_count));
+        tokio::spawn(async move {
+            match submitter.run_attempt(&attempt, verdict, turn, conditions, counts).await {
+                Some(result) => submitter.finish_payment(sequence, &attempt.payment, result),
+                None => submitter.update_queue(|queue| queue.repeat_attempt(sequence)),
+            }
+        });
+        turn_end
+    }
+
     /// Returns `None` to give the payment to the next round.
     async fn run_attempt(
         &self,
@@ -289,7 +331,10 @@ impl Submitter {
         (sequence, failure_count): (u64, u32),
     ) -> Option<PaymentResult> {
         let (predecessor, predecessor_progress) = predecessor.unzip();
-        let sign = |batch| turn.sign_batch(Batch { predecessor, chain_link: link, ..batch });
+        let sign = |batch| {
+            let signer = self.find_signer(attempt.streak.is_some());
+            turn.sign_batch(Batch { predecessor, chain_link: link, signer, ..batch })
+        };
         let send = |signed| async move {
             tokio::select! {
                 biased;

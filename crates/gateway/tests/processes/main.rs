@@ -28,6 +28,7 @@ mod readings;
 mod requests;
 mod retention;
 mod returns;
+mod reused_reads;
 mod rollbacks;
 mod similar_payments;
 mod times;

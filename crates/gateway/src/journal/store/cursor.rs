@@ -1,24 +1,22 @@
 //! The newest entry of each key in several layers, in the order of the keys.
 
-use std::collections::btree_map;
-
 use anyhow::Result;
 use smallvec::SmallVec;
 
 use super::{
-    entry::{Key, Kind},
-    memtable::{Memtable, Slot},
+    entry::Kind,
+    memtable::{MemoryEntries, MemoryEntry},
     run::RunCursor,
 };
 
 pub enum LayerCursor<'a> {
-    Memory { memtable: &'a Memtable, entry: (&'a Key, &'a Slot), later: btree_map::Range<'a, Key, Slot> },
+    Memory { entry: MemoryEntry<'a>, later: MemoryEntries<'a> },
     Run(RunCursor<'a>),
 }
 
 impl<'a> LayerCursor<'a> {
-    pub fn from_range(memtable: &'a Memtable, mut later: btree_map::Range<'a, Key, Slot>) -> Option<Self> {
-        Some(Self::Memory { memtable, entry: later.next()?, later })
+    pub fn from_entries(mut later: MemoryEntries<'a>) -> Option<Self> {
+        Some(Self::Memory { entry: later.next()?, later })
     }
 
     pub fn get_key(&self) -> &[u8] {
@@ -38,9 +36,7 @@ impl<'a> LayerCursor<'a> {
     /// Passes the value to `visit`, unless the entry is a tombstone.
     pub fn visit_value<T>(&self, visit: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
         Ok(match self {
-            Self::Memory { memtable, entry, .. } => {
-                entry.1.as_ref().map(|range| visit(memtable.get_value(range)))
-            }
+            Self::Memory { entry, .. } => entry.1.map(visit),
             Self::Run(cursor) => cursor.read_value()?.map(|value| visit(&value)),
         })
     }

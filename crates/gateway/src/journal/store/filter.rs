@@ -1,4 +1,4 @@
-//! A Bloom filter that answers from one cache line, and is wrong for 1 in 1,000 absent keys.
+//! A Bloom filter that answers from one cache line, and is wrong for 1 in 10,000 absent keys.
 //! Its pages are read when a search first needs them, so opening a run reads none.
 
 use std::{
@@ -16,9 +16,9 @@ use twox_hash::XxHash3_64;
 use super::block::{BLOCK_OVERHEAD_BYTES, BlockHandle, BlockWriter, read_block};
 
 const LINE_BYTES: usize = 64;
-const KEYS_PER_LINE: u64 = 32;
+const KEYS_PER_LINE: u64 = 21;
 const LINES_PER_PAGE: u64 = 64;
-/// The filters of about 25 million single payments. A page beyond it is read for each search.
+/// The filters of about 20 million single payments. A page beyond it is read for each search.
 const MAX_RESIDENT_BYTES: usize = 512 << 20;
 
 static RESIDENT_BYTES: AtomicUsize = AtomicUsize::new(0);

@@ -36,30 +36,29 @@ pub fn flush_memtable(
     mut writer: RunWriter,
     min_value_file_bytes: u64,
 ) -> Result<NewRun> {
-    let slots = memtable.list_tables().flatten().filter_map(|(key, slot)| Some((key, slot.as_ref()?)));
-    let mut separated: Vec<(&Range<u32>, usize)> = slots
-        .filter(|(key, range)| is_separable(key, memtable.get_value(range)))
-        .enumerate()
-        .map(|(index, (_, range))| (range, index))
-        .collect();
-    if separated.iter().map(|(range, _)| range.len() as u64).sum::<u64>() < min_value_file_bytes {
+    let tables =
+        Vec::from_iter((0..=u8::MAX).map(|table| Vec::from_iter(memtable.list_entries(&[table], None))));
+    let values =
+        tables.iter().flatten().filter_map(|&(key, value)| value.filter(|value| is_separable(key, value)));
+    let mut separated = Vec::from_iter(values.enumerate());
+    if separated.iter().map(|(_, value)| value.len() as u64).sum::<u64>() < min_value_file_bytes {
         separated.clear();
     }
-    separated.sort_unstable_by_key(|(range, _)| range.start);
+    // Every value is a part of the memtable's log.
+    separated.sort_unstable_by_key(|(_, value)| value.as_ptr());
     let (mut block, mut written) = (ValueBlock::default(), Vec::with_capacity(separated.len()));
-    for (range, _) in &separated {
-        if block.add_value(memtable.get_value(range)) {
+    for (_, value) in &separated {
+        if block.add_value(value) {
             written.extend(writer.write_values(&mut block)?);
         }
     }
     written.extend(writer.write_values(&mut block)?);
     let mut pointers = vec![None; separated.len()];
-    std::iter::zip(separated, written).for_each(|((_, index), pointer)| pointers[index] = Some(pointer));
+    std::iter::zip(separated, written).for_each(|((index, _), pointer)| pointers[index] = Some(pointer));
     let mut pointers = pointers.into_iter().flatten();
-    for table in memtable.list_tables() {
+    for table in tables {
         writer.start_section(table.len() as u64)?;
-        for (key, slot) in table {
-            let value = slot.as_ref().map(|range| memtable.get_value(range));
+        for (key, value) in table {
             match value.filter(|value| is_separable(key, value)).and_then(|_| pointers.next()) {
                 Some(pointer) => writer.add_pointer(key, pointer)?,
                 None => writer.add_inline(key, value)?,

@@ -15,6 +15,7 @@ use super::{
     files::{FileKind, Files},
     filter::{Filter, FilterLocation, KeyHash},
 };
+use crate::journal::keys::is_hashed;
 
 const RUN_DAMAGE: &str = "the index of the records is damaged";
 
@@ -130,10 +131,13 @@ impl Run {
         let (Some(filter), Some(section)) = (self.filters.get(index), self.footer.sections.get(index)) else {
             return Ok(false);
         };
-        let is_candidate =
-            hash.map_or(Ok(true), |hash| filter.may_contain(hash, &self.file, self.get_block_file_id()));
-        Ok(is_candidate?
-            && section.index_blocks.last().is_some_and(|(last_key, _)| start <= last_key.as_slice()))
+        let is_past_end =
+            || section.index_blocks.last().is_none_or(|(last_key, _)| start > last_key.as_slice());
+        // Ascending keys are mostly past the section's end, which shows without a cache miss. Random ones are not.
+        if !is_hashed(start) && is_past_end() {
+            return Ok(false);
+        }
+        hash.map_or(Ok(true), |hash| filter.may_contain(hash, &self.file, self.get_block_file_id()))
     }
 
     /// Returns a cursor at the first key from `start` on in its table, if there is one.

@@ -13,7 +13,7 @@ use super::{
     memtable::Memtable,
     run::Run,
 };
-use crate::journal::keys::{find_search_key, get_search_key};
+use crate::journal::keys::{find_search_key, get_search_key, is_hashed};
 
 const CACHE_BYTES: usize = 64 << 20;
 /// A scan that starts with this many tombstones remembers them.
@@ -40,8 +40,8 @@ impl Tree {
     pub fn find_value<T>(&self, key: &[u8], visit: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
         let hash = KeyHash::new(get_search_key(key));
         for memtable in [&self.active, &self.frozen] {
-            if let Some(slot) = memtable.find_slot(key, hash) {
-                return Ok(slot.as_ref().map(|range| visit(memtable.get_value(range))));
+            if let Some(value) = memtable.find_value(key, hash) {
+                return Ok(value.map(visit));
             }
         }
         for run in self.runs.iter().rev() {
@@ -104,9 +104,7 @@ impl Tree {
     ) -> Result<()> {
         let mut cursors = SmallVec::new();
         for memtable in [&self.active, &self.frozen] {
-            cursors.extend(
-                memtable.find_range(start, hash).and_then(|range| LayerCursor::from_range(memtable, range)),
-            );
+            cursors.extend(LayerCursor::from_entries(memtable.list_entries(start, hash)));
         }
         for run in self.runs.iter().rev() {
             if run.may_contain(start, hash)? {
@@ -128,13 +126,20 @@ impl Tree {
     /// Reads no block of a run, so it may leave a tombstone for a key that had no value.
     pub fn remove_key(&mut self, key: &[u8]) -> Result<()> {
         let hash = KeyHash::new(get_search_key(key));
-        let needs_tombstone = match self.frozen.find_slot(key, hash) {
-            Some(slot) => slot.is_some(),
+        if is_hashed(key) {
+            let is_in_memory = self.active.has_hash(key[0], hash) || self.frozen.has_hash(key[0], hash);
+            if is_in_memory || may_contain(&self.runs, key)? {
+                self.active.insert_value(key, None);
+            }
+            return Ok(());
+        }
+        let needs_tombstone = match self.frozen.find_value(key, hash) {
+            Some(value) => value.is_some(),
             None => may_contain(&self.runs, key)?,
         };
         if !needs_tombstone {
             self.active.erase_key(key);
-        } else if self.active.find_slot(key, hash) != Some(&None) {
+        } else if self.active.find_value(key, hash) != Some(None) {
             self.active.insert_value(key, None);
         }
         Ok(())

@@ -1,0 +1,106 @@
+//! The batches that this journal has signed and that have no entry in its index. A node may hold a copy of each.
+
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_types::Hash;
+
+use super::{
+    keys::Table,
+    records::{Records, Trailing},
+    retention::PRUNED_PER_OPERATION,
+    streak::{Streak, find_streak},
+};
+
+/// What holds for all signed copies of one batch.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct SignedCopies {
+    /// The last ledger time at which one can settle.
+    pub last_ms: u64,
+    /// The greatest `ledger_size` of their history checks. Versions 2 and 3 stored none, and signed before any withdrawal.
+    pub ledger_size: u64,
+    /// Is set if each is valid only within this streak.
+    pub streak: Option<Streak>,
+}
+
+/// `last_ms`, then from version 4 `ledger_size`.
+type SignatureRecord = (u64, Trailing<(u64, Trailing<Validity>)>);
+
+/// From version 5. An earlier record has its deletion in `Table::Deletions`.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Validity {
+    window_end_ms: u64,
+    streak: Option<Streak>,
+}
+
+fn build_key(signed_hash: Hash) -> Vec<u8> {
+    Table::Signed.build_key(&[&signed_hash.0])
+}
+
+/// Returns `None` also if the index shows that the streak of the copies has ended. One that was ordered
+/// before that is in the index too.
+pub(super) fn find_signature(records: Records, signed_hash: Hash) -> Result<Option<SignedCopies>> {
+    let Some((last_ms, Trailing(rest))) = records.find_value::<SignatureRecord>(&build_key(signed_hash))?
+    else {
+        return Ok(None);
+    };
+    let (ledger_size, validity) = rest.map_or((0, None), |(ledger_size, validity)| (ledger_size, validity.0));
+    let streak = validity.and_then(|validity| validity.streak);
+    Ok((streak.is_none() || streak == find_streak(records)?).then_some(SignedCopies {
+        last_ms,
+        ledger_size,
+        streak,
+    }))
+}
+
+/// Adds `copy` of a batch whose date window ends at `window_end_ms`.
+pub(super) fn record_signature(
+    records: Records,
+    signed_hash: Hash,
+    window_end_ms: u64,
+    copy: SignedCopies,
+) -> Result<()> {
+    let (stored, last_ms) = (find_signature(records, signed_hash)?, copy.last_ms.min(window_end_ms - 1));
+    let copies = stored.map_or(SignedCopies { last_ms, ..copy }, |stored| SignedCopies {
+        last_ms: last_ms.max(stored.last_ms),
+        ledger_size: copy.ledger_size.max(stored.ledger_size),
+        streak: copy.streak.filter(|_| copy.streak == stored.streak),
+    });
+    if stored == Some(copies) {
+        return Ok(());
+    }
+    let validity = Validity { window_end_ms, streak: copies.streak };
+    records.put_value(&build_key(signed_hash), &(copies.last_ms, copies.ledger_size, validity))
+}
+
+/// Call it for an entry, since any other copy now only gets that entry's receipt.
+pub(super) fn remove_signature(records: Records, signed_hash: Hash) -> Result<()> {
+    records.remove_key(&build_key(signed_hash))
+}
+
+/// Forgets the signed copies if `min_ledger_size` has made all of them stale, or `time_ms` late.
+pub(super) fn remove_revoked_signature(
+    records: Records,
+    signed_hash: Hash,
+    min_ledger_size: u64,
+    time_ms: u64,
+) -> Result<()> {
+    match find_signature(records, signed_hash)? {
+        Some(copies) if copies.ledger_size < min_ledger_size || copies.last_ms < time_ms => {
+            remove_signature(records, signed_hash)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Deletes some records from the key `start` on whose date windows have ended before `end_ms`. Returns the next `start`.
+pub(super) fn delete_signatures(records: Records, start: &[u8], end_ms: u64) -> Result<Option<Vec<u8>>> {
+    let mut signatures =
+        records.list_range::<SignatureRecord>(start, &[Table::Signed as u8 + 1], PRUNED_PER_OPERATION + 1)?;
+    let next = signatures.drain(PRUNED_PER_OPERATION.min(signatures.len())..).next();
+    for (key, (_, Trailing(rest))) in signatures {
+        if rest.and_then(|(_, validity)| validity.0).is_some_and(|validity| validity.window_end_ms < end_ms) {
+            records.remove_key(&key)?;
+        }
+    }
+    Ok(next.map(|(key, _)| key))
+}

@@ -1,0 +1,136 @@
+//! Signs a new, due payment after a read that precedes it, which saves it two round trips.
+//!
+//! That read lacks what another client of the bank has settled since. So the batch requires this process's
+//! streak: the ledger orders it only if all of the bank's entries since the read are this process's own, which
+//! the journal knows. Every other outcome still needs a fresh read. See journal/gateway-reads.md.
+
+use std::{sync::Arc, time::Duration};
+
+use meridel_types::{KeyHandle, LedgerCommitment};
+use tokio::{sync::oneshot, time::Instant};
+
+use super::Submitter;
+use crate::{
+    journal::{Attempt, Streak, Verdict},
+    ledger_time::LedgerClock,
+    scheduler::Candidate,
+};
+
+/// A read is in use for this long after its start.
+const MAX_READ_AGE: Duration = Duration::from_secs(1);
+/// While payments arrive, the next read starts at this age.
+const RENEWAL_AGE: Duration = Duration::from_millis(250);
+/// The end of a streak makes every batch in flight stale. So after one, a new streak must first last this long.
+const MIN_LATER_STREAK_AGE: Duration = Duration::from_secs(30);
+
+/// The read of a round, up to which the history is indexed.
+pub(super) struct ReusableRead {
+    pub start: Instant,
+    pub ledger: LedgerCommitment,
+    pub clock: LedgerClock,
+    pub payment_key: Arc<KeyHandle>,
+}
+
+#[derive(Default)]
+pub(super) struct LastRead {
+    read: Option<ReusableRead>,
+    /// This process's streak at that read.
+    streak: Option<Streak>,
+    /// When a round last found that its streak had ended, or that it had none since then.
+    last_break: Option<Instant>,
+}
+
+impl LastRead {
+    pub fn replace(&mut self, read: ReusableRead, streak: Option<Streak>) {
+        if streak != self.streak && self.streak.is_some() || (streak.is_none() && self.last_break.is_some()) {
+            self.last_break = Some(read.start);
+        }
+        // An HSM takes longer than a read, and its signature is recorded only once there is one.
+        (self.read, self.streak) =
+            (Some(read).filter(|read| matches!(*read.payment_key, KeyHandle::Memory(_))), streak);
+    }
+
+    pub fn discard(&mut self) {
+        self.read = None;
+    }
+
+    /// `time_ms` is from a later read, so an earlier one shows a reset of ledger time.
+    pub fn discard_if_later_than(&mut self, time_ms: u64) {
+        self.read.take_if(|read| read.ledger.time_ms > time_ms);
+    }
+
+    fn find_reusable(&self, now: Instant) -> Option<(&ReusableRead, Streak)> {
+        let is_steady = self.last_break.is_none_or(|instant| now >= instant + MIN_LATER_STREAK_AGE);
+        self.read.as_ref().filter(|read| is_steady && now < read.start + MAX_READ_AGE).zip(self.streak)
+    }
+}
+
+impl Submitter {
+    /// Signs the ordinary payments that arrive until `work` has its result.
+    pub(super) async fn sign_during<T>(
+        self: &Arc<Self>,
+        last_read: &LastRead,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let (end_sender, mut end) = oneshot::channel::<()>();
+        let run_work = async {
+            let _end_sender = end_sender;
+            work.await
+        };
+        // A check is never cancelled, since the journal has recorded its signatures.
+        let sign = async {
+            while last_read.find_reusable(Instant::now()).is_some() {
+                let has_signed = self.sign_ordinary_payments(last_read).await.is_some();
+                tokio::select! {
+                    biased;
+                    _ = &mut end => break,
+                    () = std::future::ready(()), if has_signed => {}
+                    () = self.queue_change.notified() => {}
+                }
+            }
+        };
+        tokio::join!(run_work, sign).0
+    }
+
+    /// Returns when the next round must start, or `None` if no payment was checked.
+    pub(super) async fn sign_ordinary_payments(self: &Arc<Self>, last_read: &LastRead) -> Option<Instant> {
+        let (ReusableRead { start, ledger, clock, payment_key }, streak) =
+            last_read.find_reusable(Instant::now())?;
+        // Requests read the ledger too.
+        if self.reader.is_fenced() || self.reader.is_halted() || self.reader.get_time().is_ahead() {
+            return None;
+        }
+        let candidates =
+            Some(self.lock_queue().list_ordinary_candidates()).filter(|candidates| !candidates.is_empty())?;
+        let build_attempt = |Candidate { sequence, payment, acceptance, .. }: &Candidate| Attempt {
+            payment: Arc::clone(payment),
+            sequence: Some(*sequence),
+            ledger: *ledger,
+            expires_at_ms: payment
+                .compute_expiry_ms(clock.convert_instant(*acceptance).max(ledger.time_ms), self.validity_ms),
+            has_key: true,
+            streak: Some(streak),
+        };
+        let attempts = Vec::from_iter(candidates.iter().map(build_attempt));
+        // The next round reports a failure of the journal.
+        let mut expiries_ms =
+            self.driver.journal.check_ordinary_payments(&attempts).await.unwrap_or_default().into_iter();
+        for (candidate, attempt) in std::iter::zip(&candidates, attempts) {
+            let Some(expires_at_ms) = expiries_ms.next().flatten() else {
+                self.lock_queue().require_read(candidate.sequence);
+                continue;
+            };
+            let Some(conditions) = self.lock_queue().start_ordinary_submission(candidate.sequence) else {
+                continue;
+            };
+            drop(self.spawn_attempt(
+                candidate,
+                attempt,
+                Verdict::Sign { expires_at_ms },
+                conditions,
+                payment_key,
+            ));
+        }
+        Some(*start + RENEWAL_AGE)
+    }
+}
