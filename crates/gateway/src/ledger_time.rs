@@ -32,7 +32,7 @@ pub(crate) fn check_ledger_time(ledger_time_ms: u64) -> Result<(), TimeAheadErro
 
 /// The start of an expiry by the local clock, stored while the two clocks disagree. The expiry in the journal
 /// then counts from ledger time, and is only an upper bound.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ProvisionalStart {
     local_ms: u64,
     epoch: u64,

@@ -874,7 +874,7 @@ mod tests {
             });
             let pending = PendingPayment {
                 stored: StoredPayment { sequence, payment, result: None },
-                has_expiry: true,
+                expiry: None,
                 may_be_signed: false,
                 is_suspended: false,
                 has_withdrawal_request: false,

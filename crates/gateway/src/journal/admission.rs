@@ -7,12 +7,12 @@ use meridel_types::{Error, Receipt};
 
 use super::{
     Journal,
-    expiries::{Expiry, store_expiry},
     known::KnownReader,
     payments::{NewPayment, StoredPayment, delete_finished_payment, list_payments},
-    readings::{PaymentRequest, insert_request, is_unverified, store_request, verify_reading},
+    pending::{Event, Expiry, Pending, apply_event, is_pending_and},
+    readings::verify_reading,
     records::Records,
-    restore::{is_suspended, remove_suspension},
+    requests::{PaymentRequest, insert_request, store_request},
     retention::is_older_than_index,
     token_usage::charge_token,
     withdrawals::is_withdrawn,
@@ -120,20 +120,19 @@ fn admit_payment(
         Classification::Retry(batch) => {
             let stored = others.into_iter().find(|stored| stored.payment.batch.batch_id == batch.batch_id);
             let stored = stored.expect("each known batch is from `others`");
-            let is_suspended = stored.result.is_none() && is_suspended(records, stored.sequence)?;
+            let is_suspended = is_pending_and(records, stored.sequence, Pending::is_suspended)?;
             if is_suspended && !allows_resumption {
                 return Ok(Admission::Declined);
             }
             if is_suspended {
                 verify_reading(records, stored.sequence, &payment, ledger_time_ms)?;
-                if is_unverified(records, stored.sequence)? {
+                if is_pending_and(records, stored.sequence, Pending::is_unverified)? {
                     return Ok(Admission::Refused(Refusal::from_conflict(batch)));
                 }
                 if stored.payment.delivery.is_none() {
                     store_request(records, stored.sequence, &request)?;
                 }
-                remove_suspension(records, stored.sequence)?;
-                store_expiry(records, stored.sequence, expiry)?;
+                apply_event(records, stored.sequence, Event::Resend(expiry))?;
             }
             return Ok(Admission::Repeated(stored));
         }
@@ -185,10 +184,7 @@ fn admit_payment(
     refused
         .iter()
         .try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id).map(drop))?;
-    let sequence = new.insert(records, &payment, expiry.map(|expiry| expiry.time_ms))?;
-    if expiry.is_some_and(|expiry| expiry.provisional_start.is_some()) {
-        store_expiry(records, sequence, expiry)?;
-    }
+    let sequence = new.insert(records, &payment, expiry)?;
     match payment.delivery {
         Some(_) => insert_request(records, sequence, &request)?,
         None => store_request(records, sequence, &request)?,

@@ -19,8 +19,8 @@ use super::{
     keys::{Table, get_final_number},
     legacy_records,
     lost_signatures::mark_lost_signatures,
+    pending::{Event, apply_to_all},
     records::Records,
-    restore::suspend_payment,
     store::{self, Files, Limits, Store},
 };
 
@@ -117,11 +117,10 @@ fn complete_copy(copy: &Connection, files: &Files, expected_count: u64) -> Resul
     store.visit_prefix(copy, &Table::Requests.build_key(&[]), |_, _| Ok(()))?;
     let store = RefCell::new(store);
     let records = Records::new(copy, &store);
-    let pending = records.list_prefix::<(String, Option<u64>)>(&Table::Pending.build_key(&[]))?;
-    pending.iter().try_for_each(|(key, _)| suspend_payment(records, get_final_number(key)))?;
+    let pending_count = apply_to_all(records, &Event::Restore)?;
     mark_lost_signatures(records)?;
     let mut store = store.into_inner();
-    store.write_changes(copy).map(|()| (pending.len(), store.get_commit_count()))
+    store.write_changes(copy).map(|()| (pending_count, store.get_commit_count()))
 }
 
 /// Like [`complete_copy`], with the records that the release of the journal writes for that.

@@ -9,16 +9,13 @@ use meridel_types::{DAY_MS, Date, Error, Hash, LedgerCommitment};
 
 use super::{
     Journal,
-    cancellations::{CancellationRequest, find_request, store_request},
-    claims::{
-        Claim, allocate_sequence, insert_claim, is_pending, prepare_claim, record_declaration, update_expiry,
-    },
-    keys::{Table, get_final_number},
+    claims::{Claim, allocate_sequence, insert_claim, prepare_claim, record_declaration},
+    keys::Table,
     known::{IdClaim, KnownReader},
     payments::read_payment,
+    pending::{Decision, Event, Pending, Stage, apply_event, find_pending, list_pending_range},
     readings::verify_reading,
     records::Records,
-    restore::is_suspended,
     signatures::{SignedCopies, record_signature},
     streak::{Streak, find_streak},
     timing::{Timing, check_times},
@@ -169,11 +166,12 @@ fn record_verdict(
 ) -> Result<Verdict> {
     let &Attempt { ref payment, sequence, ledger, has_key, streak, .. } = &prepared.attempt;
     let SignatureRecords { needs_claim, declared_hash, .. } = additions;
+    let apply = |event| sequence.map_or(Ok(()), |sequence| apply_event(records, sequence, event));
     match verdict {
         Verdict::Sign { expires_at_ms } if !has_key => Ok(Verdict::Wait(Delay::NoKey { expires_at_ms })),
         Verdict::Sign { expires_at_ms } => {
             // It is at most the stored one, which a reset of ledger time can leave far ahead.
-            sequence.map(|sequence| update_expiry(records, sequence, |_| Some(expires_at_ms))).transpose()?;
+            apply(Event::SetExpiry(Some(expires_at_ms)))?;
             if needs_claim {
                 insert_claim(
                     records,
@@ -194,7 +192,7 @@ fn record_verdict(
         }
         // The expiry counts from the end of the hold.
         Verdict::Wait(Delay::Behind { sequence: blocker, .. }) => {
-            sequence.map(|sequence| update_expiry(records, sequence, |_| None)).transpose()?;
+            apply(Event::SetExpiry(None))?;
             Ok(match blocker {
                 Some(blocker)
                     if sequence.is_some()
@@ -209,9 +207,7 @@ fn record_verdict(
             refusal.is_past_date_window |=
                 matches!(refusal.reason, Reason::Expired | Reason::PastSettlementDate)
                     && (MIN_CORRECT_TIME_MS..=ledger.time_ms).contains(&payment.batch.get_window_ms().end);
-            if let Some(sequence) = sequence {
-                store_request(records, sequence, &CancellationRequest::Refusal(refusal.clone()))?;
-            }
+            apply(Event::Decide(Decision::from_refusal(&refusal)?))?;
             Ok(Verdict::Refuse(refusal))
         }
         _ => Ok(verdict),
@@ -234,11 +230,6 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
     let &Attempt { ref payment, sequence, ledger, expires_at_ms, .. } = attempt;
     let (ledger_time_ms, wait) =
         (ledger.time_ms, |delay| Ok((Verdict::Wait(delay), SignatureRecords::default())));
-    if let Some(sequence) = sequence
-        && !is_pending(records, sequence)?
-    {
-        return wait(Delay::Withdrawn);
-    }
     let mut reader = KnownReader::new(records, Some(ledger_time_ms));
     // The ledger orders only one of the copies that spell the id alike, so they share their claim.
     let mut copies = reader.list_open_copies(message)?;
@@ -246,14 +237,13 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
     let accepted =
         copies.iter().find(|copy| matches!(copy.status, Some(Status::Open { sequence: Some(_), .. })));
     let accepted_sequence = sequence.or(accepted.map(|copy| copy.sequence));
+    let pending = accepted_sequence.map_or(Ok(None), |sequence| find_pending(records, sequence))?;
+    if sequence.is_some() && pending.is_none() {
+        return wait(Delay::Withdrawn);
+    }
     // A retry through `meridel submit` does not extend the expiry of the gateway's payment, unless that is suspended.
-    let stored_ms = match accepted_sequence {
-        Some(sequence) if !is_suspended(records, sequence)? => {
-            update_expiry(records, sequence, std::convert::identity)?
-        }
-        _ => None,
-    };
-    let expires_at_ms = expires_at_ms.min(stored_ms.unwrap_or(u64::MAX));
+    let stored = pending.as_ref().filter(|pending| !pending.is_suspended()).and_then(Pending::get_expiry);
+    let expires_at_ms = expires_at_ms.min(stored.map_or(u64::MAX, |stored| stored.time_ms));
     reader.end_sequence = accepted_sequence.unwrap_or(u64::MAX);
     reader.own_sequences = copies.iter().map(|copy| copy.sequence).chain(sequence).collect();
     let mut may_settle = reader.may_settle(signed_hash)?;
@@ -282,21 +272,17 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
     let is_rejected =
         matches!(classification, Classification::Retry(KnownBatch { status: Status::Ordered { .. }, .. }));
     let expires_at_ms = if is_rejected { 0 } else { expires_at_ms };
-    if !is_decided {
-        match accepted_sequence.map_or(Ok(None), |sequence| find_request(records, sequence))? {
-            Some(CancellationRequest::Withdrawal) => return wait(Delay::WithdrawalRequested),
-            Some(CancellationRequest::Refusal(refusal)) if sequence.is_some() => {
-                return Ok((Verdict::Refuse(refusal), SignatureRecords::default()));
-            }
-            Some(CancellationRequest::Refusal(_)) => {
-                let cause = format!("the gateway is recording its refusal of batch {:?}", message.batch_id);
-                return wait(Delay::Behind { cause, sequence: accepted_sequence });
-            }
-            None => {}
+    match pending.as_ref().filter(|_| !is_decided).map(Pending::get_stage) {
+        Some(Stage::Decided(Decision::Withdrawal)) => return wait(Delay::WithdrawalRequested),
+        Some(Stage::Decided(Decision::Refusal(json))) if sequence.is_some() => {
+            return Ok((Verdict::Refuse(serde_json::from_slice(json)?), SignatureRecords::default()));
         }
-        if sequence.map_or(Ok(false), |sequence| is_suspended(records, sequence))? {
-            return wait(Delay::Suspended);
+        Some(Stage::Decided(Decision::Refusal(_))) => {
+            let cause = format!("the gateway is recording its refusal of batch {:?}", message.batch_id);
+            return wait(Delay::Behind { cause, sequence: accepted_sequence });
         }
+        Some(Stage::Suspended) if sequence.is_some() => return wait(Delay::Suspended),
+        Some(Stage::Suspended | Stage::Payable) | None => {}
     }
     let timing = check_times(payment, ledger_time_ms);
     let is_ordinary = matches!((&classification, &timing), (Classification::New, Timing::Due))
@@ -369,16 +355,12 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
 /// retry. A batch of `meridel submit` names no predecessor, so it would pass that payment.
 fn has_due_predecessor(records: Records, attempt: &Attempt, sequence: u64) -> Result<bool> {
     let priority = read_payment(records, &attempt.payment.batch.batch_id)?.payment.priority;
-    let [start, end] = [0, sequence].map(|sequence| Table::Pending.build_number_key(sequence, &[]));
-    for (key, (batch_id, _)) in
-        records.list_range::<(String, Option<u64>)>(&start, &end, usize::MAX)?.iter().rev()
-    {
-        let sequence = get_final_number(key);
+    for (sequence, pending) in list_pending_range(records, &[], sequence, usize::MAX)?.into_iter().rev() {
         let claim: Option<Claim> = records.find_value(&Table::Claims.build_number_key(sequence, &[]))?;
         if claim.is_some_and(|claim| claim.earliest_ms > attempt.ledger.time_ms) {
             continue;
         }
-        let payment = read_payment(records, batch_id)?.payment;
+        let payment = read_payment(records, &pending.batch_id)?.payment;
         if payment.priority != priority {
             continue;
         }
@@ -386,7 +368,7 @@ fn has_due_predecessor(records: Records, attempt: &Attempt, sequence: u64) -> Re
         let is_due = match find_verdict(records, &mut PreparedAttempt::new(earlier))?.0 {
             Verdict::Sign { .. } => true,
             Verdict::Retry { .. } => false,
-            _ => is_suspended(records, sequence)? && payment.is_due(attempt.ledger.time_ms),
+            _ => pending.is_suspended() && payment.is_due(attempt.ledger.time_ms),
         };
         if is_due {
             return Ok(true);

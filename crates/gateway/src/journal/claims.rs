@@ -7,7 +7,6 @@ use meridel_types::{Hash, encode};
 
 use super::{
     keys::{Table, get_final_number},
-    readings::find_deadline_ms,
     records::{PreparedRecords, Records, Trailing},
     retention::{RETENTION_MS, put_until, schedule_deletion},
 };
@@ -106,29 +105,6 @@ pub(super) fn remove_claim(records: Records, payment: &Payment, sequence: u64) -
         (prepare_claim(payment, &payment.compute_identity()), Table::Claims.build_number_key(sequence, &[]));
     records.remove_key(&Table::DelayedDeletions.build_number_key(get_deletion_ms(payment), &claim_key))?;
     claim.list_records().try_for_each(|(key, _)| records.remove_key(&[key, &sequence.to_be_bytes()].concat()))
-}
-
-/// Whether the gateway has accepted the claim's payment, and has no result for it.
-pub(super) fn is_pending(records: Records, sequence: u64) -> Result<bool> {
-    Ok(records.find_value_length(&Table::Pending.build_number_key(sequence, &[]))?.is_some())
-}
-
-/// Applies `update` to the stored expiry of a pending payment, and returns the result.
-pub(super) fn update_expiry(
-    records: Records,
-    sequence: u64,
-    update: impl FnOnce(Option<u64>) -> Option<u64>,
-) -> Result<Option<u64>> {
-    let key = Table::Pending.build_number_key(sequence, &[]);
-    let Some((batch_id, stored_ms)) = records.find_value::<(String, Option<u64>)>(&key)? else {
-        return Ok(None);
-    };
-    let deadline_ms = find_deadline_ms(records, sequence)?.unwrap_or(u64::MAX);
-    let expires_at_ms = update(stored_ms).map(|time_ms| time_ms.min(deadline_ms));
-    if expires_at_ms != stored_ms {
-        records.put_value(&key, &(batch_id, expires_at_ms))?;
-    }
-    Ok(expires_at_ms)
 }
 
 /// Notes that the payment is signed as another one than the similar payments that were accepted before it.

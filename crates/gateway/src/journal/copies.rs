@@ -10,8 +10,8 @@ use super::{
     checks::{Verdict, convert_classification},
     history::record_entries,
     known::{IdClaim, KnownReader},
+    pending::{Pending, is_pending_and},
     records::Records,
-    restore::is_suspended,
     retention::is_older_than_index,
 };
 use crate::{
@@ -49,7 +49,9 @@ impl Journal {
         let find = move |records: Records| {
             let mut reader = KnownReader::new(records, ledger_time_ms);
             for copy in reader.list_open_copies(&message)? {
-                if !is_suspended(records, copy.sequence)? || reader.may_settle(copy.claim.signed_hash)? {
+                if !is_pending_and(records, copy.sequence, Pending::is_suspended)?
+                    || reader.may_settle(copy.claim.signed_hash)?
+                {
                     return Ok(true);
                 }
             }

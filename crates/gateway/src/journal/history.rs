@@ -1,5 +1,5 @@
-//! The index of the bank's own entries of the last 90 days, by batch id and by UETR. It comes from
-//! the verified history, so it covers every client of the bank, and a new journal rebuilds it.
+//! The scans that fill the index. They read the verified history, so the index covers every client of the bank,
+//! and a new journal rebuilds it.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -7,29 +7,23 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_client::{HistoryReader, VerifiedRead};
 use meridel_types::{
-    Batch, DAY_MS, DUPLICATE_WINDOW_MS, Date, Entry, EntryBody, Error, Hash, HistoryPage, LedgerCommitment,
-    Receipt, SettledTransfer, TransactionDigest, TransactionIds, Uetr, Withdrawal, encode,
+    DAY_MS, DUPLICATE_WINDOW_MS, Entry, EntryBody, Error, Hash, HistoryPage, LedgerCommitment, Withdrawal,
 };
 
 use super::{
     Journal,
-    cancellations::list_cancellation_keys,
     foreign_debits::{count_foreign_debits, list_debits, start_counting},
+    index::{EntryTime, OrderedBatch, PreparedEntry, compute_entry_time_ms, find_entry_time_ms, is_indexed},
     keys::{Table, get_final_number},
     payments::find_first_acceptance_ms,
-    records::{PreparedRecords, Records, Trailing},
-    retention::{RETENTION_MS, delete_delayed_records, delete_records, put_until},
-    signatures::{delete_signatures, remove_signature},
+    records::{Records, Trailing},
+    retention::{RETENTION_MS, delete_delayed_records, delete_records},
+    signatures::delete_signatures,
     streak::{Streak, update_streak},
     timing::MAX_HOLD_DAYS,
     withdrawals::{index_withdrawal, record_published_withdrawal},
 };
-use crate::{
-    classification::{Identifier, KnownBatch, KnownTransfer, Status},
-    identity::{BatchContent, TransferKey, compute_signed_hash},
-    message::Payment,
-    result::is_conflict,
-};
+use crate::{classification::Status, identity::compute_signed_hash};
 
 /// A scan of more entries takes seconds, so it is announced.
 const LONG_SCAN_ENTRY_COUNT: u64 = 100_000;
@@ -39,44 +33,6 @@ const MAX_SCAN_LEAD_MS: u64 = 60_000;
 const RESET_MARGIN_MS: u64 = DAY_MS;
 /// On an idle ledger the cursor's time advances in steps of this size, since each one costs a sync.
 const IDLE_CURSOR_STEP_MS: u64 = 600_000;
-
-#[derive(BorshSerialize, BorshDeserialize)]
-struct OrderedBatch {
-    position: u64,
-    batch_id: String,
-    signed_hash: Hash,
-    content: BatchContent,
-    rejected_count: usize,
-    stated_times: Trailing<Hash>,
-}
-
-/// A settled transfer with a UETR.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Settlement {
-    position: u64,
-    pub batch_id: String,
-    /// The date of its batch.
-    pub date: Date,
-    pub key: TransferKey,
-}
-
-impl Settlement {
-    fn add_by_uetr(&self, prepared: &mut PreparedRecords) {
-        if let Some(uetr) = self.key.uetr {
-            prepared
-                .add_record(&Table::Settlements.build_key(&[&uetr.0, &self.position.to_be_bytes()]), self);
-        }
-    }
-
-    /// `key` adds what the entry does not show.
-    pub fn into_known(self, key: TransferKey) -> KnownTransfer {
-        let status = Status::Ordered { position: self.position, rejected_count: 0 };
-        KnownTransfer { batch_id: self.batch_id, key, status }
-    }
-}
-
-/// The earlier of an entry's time and its batch's expiry.
-type EntryTime = Trailing<u64>;
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Cursor {
@@ -394,13 +350,6 @@ fn find_withdrawal(entry: &Entry) -> Option<&Withdrawal> {
     entry.as_batch().filter(|batch| entry.time_ms <= batch.expires_at_ms)?.withdrawal.as_ref()
 }
 
-fn compute_entry_time_ms(entry: &Entry) -> u64 {
-    match &entry.body {
-        EntryBody::Batch { batch, .. } => entry.time_ms.min(batch.expires_at_ms),
-        _ => entry.time_ms,
-    }
-}
-
 fn find_cursor(records: Records) -> Result<Option<Cursor>> {
     records.find_value(&Table::Cursor.build_key(&[]))
 }
@@ -418,141 +367,16 @@ fn advance_cursor(records: Records, position: u64, ledger_time_ms: u64) -> Resul
 /// Indexes verified entries of the bank. It is safe to repeat.
 pub(super) fn record_entries(records: Records, entries: &[(u64, Entry)]) -> Result<()> {
     for (position, entry) in entries {
-        if !is_indexed(records, *position)? {
-            PreparedEntry::new(*position, entry)
-                .iter()
-                .try_for_each(|prepared| prepared.record(records, entry))?;
-        }
-    }
-    Ok(())
-}
-
-fn is_indexed(records: Records, position: u64) -> Result<bool> {
-    Ok(records.find_value_length(&Table::Entries.build_number_key(position, &[]))?.is_some())
-}
-
-/// The records of a verified entry of the bank.
-pub(super) struct PreparedEntry {
-    position: u64,
-    signed_hash: Hash,
-    records: PreparedRecords,
-}
-
-impl PreparedEntry {
-    /// Returns `None` for an entry without a batch.
-    pub fn new(position: u64, entry: &Entry) -> Option<Self> {
-        let (batch, mut records) = (entry.as_batch()?, PreparedRecords::default());
-        let signed_hash = compute_signed_hash(batch);
-        records.add_record(&Table::Entries.build_number_key(position, &[]), &compute_entry_time_ms(entry));
-        if !is_conflict(entry) {
-            let (batch_id, content) = (batch.batch_id.clone(), BatchContent::from_batch(batch));
-            let rejected_count = batch.transfers.len() - entry.count_settled_transfers();
-            let stated_times = Trailing(batch.transaction_ids.as_ref().and_then(|ids| ids.stated_times));
-            records.add_record(
-                &Table::Batches.build_id_key(&batch_id, &position.to_be_bytes()),
-                &OrderedBatch { position, batch_id, signed_hash, content, rejected_count, stated_times },
-            );
-        }
-        list_cancellation_keys(entry).for_each(|key| records.add_record(&key, &()));
-        let mut settlement = Settlement {
-            position,
-            batch_id: batch.batch_id.clone(),
-            date: batch.date,
-            key: TransferKey::default(),
-        };
-        for SettledTransfer { transfer_index: index, transfer, .. } in entry.list_settled_transfers(position)
-        {
-            settlement.key = TransferKey::from_transfer(transfer);
-            settlement.add_by_uetr(&mut records);
-            let Some(TransactionIds { value_date, digests, .. }) = &batch.transaction_ids else { continue };
-            let Some(&Some(TransactionDigest(digest))) = digests.get(index) else { continue };
-            (settlement.key.transaction, settlement.key.value_date) = (Some(digest), Some(*value_date));
-            let identifier =
-                encode(&Identifier::Transaction { digest, has_own_uetr: settlement.key.has_own_uetr });
-            let key = Table::Transactions.build_key(&[
-                &identifier,
-                &position.to_be_bytes(),
-                &(index as u32).to_be_bytes(),
-            ]);
-            records.add_record(&key, &settlement);
-        }
-        Some(Self { position, signed_hash, records })
-    }
-
-    /// Indexes `entry`, from which it was built. It is safe to repeat.
-    pub fn record(&self, records: Records, entry: &Entry) -> Result<()> {
-        if is_indexed(records, self.position)? {
-            return Ok(());
+        if is_indexed(records, *position)? {
+            continue;
         }
         if let Some(withdrawal) = find_withdrawal(entry) {
-            let min_ledger_size = withdrawal.min_ledger_size.min(self.position + 1);
+            let min_ledger_size = withdrawal.min_ledger_size.min(position + 1);
             record_published_withdrawal(records, &withdrawal.message, min_ledger_size, entry)?;
         }
-        remove_signature(records, self.signed_hash)?;
-        put_until(records, Table::Deletions, entry.time_ms + RETENTION_MS, &self.records, &[])
+        PreparedEntry::new(*position, entry).iter().try_for_each(|prepared| prepared.record(records))?;
     }
-}
-
-/// Indexes the transaction ids of a payment that version 0.1.0 or a library signed, with no UETR for them.
-pub(super) fn record_transaction_ids(records: Records, payment: &Payment, receipt: &Receipt) -> Result<()> {
-    let has_unsigned_id = |index: usize| payment.original.transactions[index].get_payment_id().is_some();
-    let transfers = receipt
-        .entry
-        .list_settled_transfers(receipt.position)
-        .filter(|settled| settled.transfer.uetr.is_none());
-    let indexes = Vec::from_iter(
-        transfers.map(|settled| settled.transfer_index).filter(|&index| has_unsigned_id(index)),
-    );
-    if indexes.is_empty() {
-        return Ok(());
-    }
-    let identity = payment.compute_identity();
-    let (position, Batch { batch_id, date, .. }) = (receipt.position, &payment.batch);
-    let mut prepared = PreparedRecords::default();
-    for (key, _) in indexes.into_iter().map(|index| identity.transfers[index]) {
-        Settlement { position, batch_id: batch_id.clone(), date: *date, key }.add_by_uetr(&mut prepared);
-    }
-    put_until(records, Table::DelayedDeletions, receipt.entry.time_ms + RETENTION_MS, &prepared, &[])
-}
-
-/// Returns the batches that took any spelling of `batch_id`, oldest first, with their signed hashes.
-pub(super) fn list_ordered_batches(records: Records, batch_id: &str) -> Result<Vec<(Hash, KnownBatch)>> {
-    let convert =
-        |(_, OrderedBatch { position, batch_id, signed_hash, content, rejected_count, stated_times })| {
-            let content = BatchContent { stated_times: stated_times.0, ..content };
-            (
-                signed_hash,
-                KnownBatch { batch_id, content, status: Status::Ordered { position, rejected_count } },
-            )
-        };
-    Ok(records.list_prefix(&Table::Batches.build_id_key(batch_id, &[]))?.into_iter().map(convert).collect())
-}
-
-/// Returns the [`EntryTime`] of an ordered batch.
-pub(super) fn find_entry_time_ms(records: Records, status: Status) -> Result<Option<u64>> {
-    let Status::Ordered { position, .. } = status else { return Ok(None) };
-    Ok(records
-        .find_value(&Table::Entries.build_number_key(position, &[]))?
-        .and_then(|Trailing(time_ms)| time_ms))
-}
-
-pub(super) fn list_settlements(records: Records, uetr: Option<Uetr>) -> Result<Vec<Settlement>> {
-    let Some(uetr) = uetr else { return Ok(Vec::new()) };
-    let settlements = records.list_prefix(&Table::Settlements.build_key(&[&uetr.0]))?;
-    Ok(settlements.into_iter().map(|(_, settlement)| settlement).collect())
-}
-
-/// Returns the settled transfers whose batches carry the transaction id of `identifier`.
-pub(super) fn list_transactions(records: Records, identifier: Identifier) -> Result<Vec<KnownTransfer>> {
-    let convert = |(_, settlement): (_, Settlement)| {
-        let key = settlement.key;
-        settlement.into_known(key)
-    };
-    Ok(records
-        .list_prefix(&Table::Transactions.build_key(&[&encode(&identifier)]))?
-        .into_iter()
-        .map(convert)
-        .collect())
+    Ok(())
 }
 
 #[cfg(test)]

@@ -9,10 +9,10 @@ use meridel_types::{DAY_MS, Error};
 use super::{
     Journal,
     claims::get_deletion_ms,
-    history::list_ordered_batches,
+    index::list_ordered_batches,
     keys::Table,
     known::KnownReader,
-    readings::is_unverified,
+    pending::{Pending, is_pending_and},
     records::Records,
     retention::schedule_deletion,
     timing::MAX_HOLD_DAYS,
@@ -102,7 +102,7 @@ impl Journal {
                     ..
                 }) = classification
                     && current_count.is_some()
-                    && is_unverified(records, *sequence)?
+                    && is_pending_and(records, *sequence, Pending::is_unverified)?
                 {
                     continue;
                 }

@@ -5,15 +5,13 @@ use meridel_types::normalize_batch_id;
 /// The first byte of a key. Each comment gives the rest of the key, and the value.
 #[derive(Clone, Copy)]
 pub(super) enum Table {
-    /// From versions 2 to 4: the number of commits.
-    CommitCount = 1,
     /// The chain id and the bank.
     Owner = 2,
     /// The position of the first entry that is not indexed, and the ledger time of that scan.
     Cursor = 3,
     /// The sequence number of the next payment.
     NextSequence = 4,
-    /// By sequence number: the batch id of a pending payment, and its expiry once that has begun to count.
+    /// By sequence number: the `PendingRecord` of a payment without a result.
     Pending = 5,
     /// By the ledger time of its result and its batch id: the batch id of a finished payment.
     Finished = 6,
@@ -44,14 +42,8 @@ pub(super) enum Table {
     ClaimedBatches = 21,
     /// By identifier, transfer index and sequence number: a transfer of such a message.
     ClaimedTransfers = 22,
-    /// From version 3. By token name: the day of its last payment, and its totals on that day.
-    TokenUsage = 23,
-    /// By sequence number: nothing, for a payment that was pending in a backup and was not sent again.
-    Suspended = 24,
     /// By normalized batch id and the value's hash: the batch id and the content of a withdrawn message.
     Withdrawals = 25,
-    /// By sequence number: the `CancellationRequest` of a pending payment that is never signed again.
-    CancellationRequests = 26,
     /// While a signature of a replaced journal may settle: the first `StoredView` since then, if there was one.
     LostSignatures = 27,
     /// By day and token name: the token's totals.
@@ -64,10 +56,6 @@ pub(super) enum Table {
     CursorRoot = 31,
     /// By a message's first generated id and the hash of its transfers: the number of ids that it skips.
     GeneratedIds = 32,
-    /// By sequence number: nothing, for a pending payment that only another release has read.
-    Unverified = 33,
-    /// From version 4: a mark of the bank's first journal.
-    FirstJournal = 34,
     /// By content: the next sequence number when the batch was first signed with `SimilarPolicy::Allow`.
     Declarations = 35,
     /// By the value's hash: an encoded value of `Withdrawals` for which the ledger has no cancellation.
@@ -76,10 +64,6 @@ pub(super) enum Table {
     ScannedWithdrawals = 37,
     /// By the hash of its transfers and its batch id: the batch id of a withdrawn message.
     WithdrawnTransfers = 38,
-    /// From version 4. By sequence number: the batch id of a payment that was pending at its conversion.
-    UnreviewedReadings = 39,
-    /// From version 4. Like `UnreviewedReadings`, for a payment that looked misread.
-    SuspectReadings = 40,
     /// The ledger size below which the indexed withdrawals have made every history check stale.
     MinCheckSize = 41,
     /// The start and the end of the positions before the index whose withdrawals are stored.
@@ -90,18 +74,32 @@ pub(super) enum Table {
     Requests = 51,
     /// The total size of `Requests`.
     RequestBytes = 52,
-    /// By sequence number: the latest time of a pending payment that was accepted without its times.
-    Deadlines = 53,
     /// The settings of the last gateway that let its parser accept more files.
     ParserPermissions = 54,
-    /// By sequence number: the `ProvisionalStart` of a pending payment's expiry.
-    ProvisionalStarts = 55,
     /// By an encoded `CancelledBatch` of an indexed entry: nothing.
     Cancellations = 60,
     /// The `ForeignDebits`.
     ForeignDebits = 61,
     /// The `StreakRecord` at the end of the last scan.
     Streak = 70,
+
+    // The conversion empties the rest.
+    /// From versions 2 to 4: the number of commits.
+    CommitCount = 1,
+    /// From version 3. By token name: the day of its last payment, and its totals on that day.
+    TokenUsage = 23,
+    /// From versions 3 and 4. By sequence number: nothing, for a payment that was pending in a backup.
+    Suspended = 24,
+    /// From version 4. By sequence number: nothing, for a payment whose withdrawal is not confirmed yet.
+    WithdrawalRequests = 26,
+    /// From version 4. By sequence number: nothing, for a payment that may be misread.
+    Unverified = 33,
+    /// From version 4: a mark of the bank's first journal.
+    FirstJournal = 34,
+    /// From version 4. By sequence number: the batch id of a payment that was pending at its conversion.
+    UnreviewedReadings = 39,
+    /// From version 4. Like `UnreviewedReadings`, for a payment that looked misread.
+    SuspectReadings = 40,
 }
 
 impl Table {

@@ -7,9 +7,10 @@ use foldhash::{HashMap, HashSet};
 use meridel_types::{DAY_MS, Date, Hash, Uetr, decode, encode, normalize_batch_id};
 
 use super::{
-    claims::{Claim, StoredContent, is_pending},
-    history::{self, Settlement},
+    claims::{Claim, StoredContent},
+    index::{self, Settlement},
     keys::{Table, get_final_number},
+    pending::is_pending,
     records::Records,
     signatures::find_signature,
 };
@@ -146,10 +147,10 @@ impl<'a> KnownReader<'a> {
     pub fn read_batches(&mut self, message: &Identity) -> Result<Vec<KnownBatch>> {
         let (claims, mut batches) = (self.list_id_claims(message)?, Vec::new());
         for batch_id in [&message.batch_id].into_iter().chain(&message.placeholder_id) {
-            for (signed_hash, batch) in history::list_ordered_batches(self.records, batch_id)? {
+            for (signed_hash, batch) in index::list_ordered_batches(self.records, batch_id)? {
                 // A claim has the value date and the latest time, which the entry lacks. Attempts with several
                 // latest times share one entry, which belongs to each that had not passed.
-                let entry_time_ms = history::find_entry_time_ms(self.records, batch.status)?;
+                let entry_time_ms = index::find_entry_time_ms(self.records, batch.status)?;
                 let is_origin = |other: &&IdClaim| {
                     (other.claim.signed_hash, other.claim.earliest_ms)
                         == (signed_hash, batch.content.earliest_ms)
@@ -244,7 +245,7 @@ impl<'a> KnownReader<'a> {
                 true => settlement.key.terms == key.terms,
                 false => normalize_batch_id(&settlement.batch_id) == normalize_batch_id(&claim.batch_id),
             };
-            let settlements = history::list_settlements(self.records, key.uetr.filter(|_| includes_settled))?;
+            let settlements = index::list_settlements(self.records, key.uetr.filter(|_| includes_settled))?;
             if let Some(settlement) = settlements.into_iter().find(is_own) {
                 claimed.insert(key.uetr);
                 transfers.push(settlement.into_known(key));
@@ -255,7 +256,7 @@ impl<'a> KnownReader<'a> {
             }
         }
         if includes_settled {
-            let signed = history::list_transactions(self.records, identifier)?;
+            let signed = index::list_transactions(self.records, identifier)?;
             let count = claim_count.max(signed.len());
             let is_added =
                 |known: &KnownTransfer| !claimed.contains(&known.key.uetr) && !is_skipped(count, &known.key);
@@ -272,8 +273,7 @@ impl<'a> KnownReader<'a> {
         let has_legacy_records = !self.records.list_range::<String>(&start, &end, 1)?.is_empty();
         let mut transfers = Vec::new();
         for (key, derived) in &message.transfers {
-            for settlement in history::list_settlements(self.records, key.uetr.filter(|_| key.has_own_uetr))?
-            {
+            for settlement in index::list_settlements(self.records, key.uetr.filter(|_| key.has_own_uetr))? {
                 transfers.push(settlement.clone().into_known(settlement.key));
             }
             let Some(derived) = derived else { continue };
@@ -286,7 +286,7 @@ impl<'a> KnownReader<'a> {
                     value_date: value_date.or(Some(settlement.date)),
                     ..settlement.key
                 };
-                for settlement in history::list_settlements(self.records, Some(uetr))? {
+                for settlement in index::list_settlements(self.records, Some(uetr))? {
                     transfers.push(settlement.clone().into_known(complete_key(&settlement, false)));
                 }
                 if has_legacy_records && uetr != derived.current {
@@ -315,7 +315,7 @@ impl<'a> KnownReader<'a> {
             let (_, _, uetr, signed_hash): (u8, Uetr, Uetr, Hash) = decode(&record_key)?;
             let has_own_uetr = uetr != legacy_uetr;
             let key = TransferKey { uetr: Some(uetr), has_own_uetr, reference: None, value_date, ..*new_key };
-            let settlements = history::list_settlements(self.records, Some(uetr))?;
+            let settlements = index::list_settlements(self.records, Some(uetr))?;
             if let Some(settlement) = settlements.into_iter().find(|other| other.key.terms == key.terms) {
                 let (reference, value_date) =
                     (settlement.key.reference, value_date.or(Some(settlement.date)));

@@ -4,7 +4,10 @@ use anyhow::Result;
 use meridel_types::Error;
 use serde::{Deserialize, Serialize};
 
-use super::{Journal, StoredPayment, keys::Table, payments::read_payment, records::Records};
+use super::{
+    Journal, StoredPayment, keys::Table, payments::read_payment, pending::list_pending_range,
+    records::Records,
+};
 
 /// A page ends with the payment that reaches this, which bounds the time for which new payments wait.
 const MAX_PAGE_TRANSFER_COUNT: usize = 20_000;
@@ -31,20 +34,16 @@ impl Journal {
         limit: usize,
     ) -> Result<(Vec<StoredPayment>, Option<PageCursor>), Error> {
         let list = move |records: Records| {
-            let select_range = |table: Table, first_number| {
-                (table.build_number_key(first_number, &[]).max(cursor.clone()), [table as u8 + 1])
-            };
             let mut batch_ids: Vec<(Vec<u8>, String)> = Vec::new();
-            if let (start, end) = select_range(Table::Pending, 0)
-                && kind != Some(PaymentKind::Finished)
-            {
-                let pending = records.list_range::<(_, Option<u64>)>(&start, &end, limit + 1)?;
-                batch_ids.extend(pending.into_iter().map(|(key, (batch_id, _))| (key, batch_id)));
+            if kind != Some(PaymentKind::Finished) {
+                let pending = list_pending_range(records, &cursor, u64::MAX, limit + 1)?.into_iter();
+                batch_ids.extend(pending.map(|(sequence, pending)| {
+                    (Table::Pending.build_number_key(sequence, &[]), pending.batch_id)
+                }));
             }
-            if let (start, end) = select_range(Table::Finished, since_ms)
-                && kind != Some(PaymentKind::Pending)
-            {
-                batch_ids.extend(records.list_range(&start, &end, limit + 1)?);
+            if kind != Some(PaymentKind::Pending) {
+                let start = Table::Finished.build_number_key(since_ms, &[]).max(cursor);
+                batch_ids.extend(records.list_range(&start, &[Table::Finished as u8 + 1], limit + 1)?);
             }
             read_page(records, batch_ids, limit)
         };

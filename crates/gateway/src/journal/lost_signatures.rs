@@ -6,7 +6,7 @@ use meridel_types::{DAY_MS, Date, Error, PublicKey};
 
 use super::{
     Journal,
-    history::{list_ordered_batches, list_settlements},
+    index::{list_ordered_batches, list_settlements},
     keys::Table,
     records::{Records, Trailing},
     withdrawals::{is_withdrawn, read_min_check_size},

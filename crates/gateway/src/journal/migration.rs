@@ -10,12 +10,12 @@ use meridel_types::{Batch, EntryBody, Receipt, Signature, SignedBatch, Uetr, dec
 use rusqlite::Row;
 
 use super::{
-    claims::{Claim, get_deletion_ms, insert_claim, is_pending, prepare_claim},
-    history::record_transaction_ids,
+    claims::{Claim, get_deletion_ms, insert_claim, prepare_claim},
+    index::record_transaction_ids,
     keys::{Table, get_final_number},
     lost_signatures::mark_lost_signatures,
     payments::{StoredPayment, insert_payment, load_payment, record_result},
-    readings::mark_pending_unverified,
+    pending::{Decision, Event, Expiry, apply_event, apply_to_all, is_pending},
     records::Records,
     signatures::{SignedCopies, record_signature},
     token_usage::store_usage,
@@ -47,7 +47,17 @@ pub(super) fn migrate_version_4(records: Records) -> Result<()> {
     }
     records.remove_key(&Table::FirstJournal.build_key(&[]))?;
     mark_uncancelled_withdrawals(records)?;
-    mark_pending_unverified(records)
+    for (table, event) in [
+        (Table::Suspended, Event::Restore),
+        (Table::WithdrawalRequests, Event::Decide(Decision::Withdrawal)),
+        (Table::Unverified, Event::Upgrade),
+    ] {
+        for (key, ()) in records.list_prefix(&table.build_key(&[]))? {
+            apply_event(records, get_final_number(&key), event.clone())?;
+            records.remove_key(&key)?;
+        }
+    }
+    apply_to_all(records, &Event::Upgrade).map(drop)
 }
 
 pub(super) fn migrate_version_3(records: Records) -> Result<()> {
@@ -58,10 +68,8 @@ pub(super) fn migrate_version_3(records: Records) -> Result<()> {
     // Suspended payments show that this version has restored the journal.
     for (key, ()) in records.list_prefix(&Table::Suspended.build_key(&[]))? {
         if is_pending(records, get_final_number(&key))? {
-            mark_lost_signatures(records)
-        } else {
-            records.remove_key(&key)
-        }?;
+            mark_lost_signatures(records)?;
+        }
     }
     complete_payments(records)
 }
@@ -136,8 +144,8 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
         let has_same_shape = batch.transfers.len() == payment.original.transactions.len();
         ensure!(batch.batch_id == batch_id && has_same_shape, "its batch is damaged");
         ensure!(result.is_some() == finished_at_ms.is_some(), "its result is damaged");
-        let sequence =
-            insert_payment(records, &payment, &payment.compute_identity(), Some(batch.expires_at_ms))?;
+        let expiry = Expiry { time_ms: batch.expires_at_ms, provisional_start: None };
+        let sequence = insert_payment(records, &payment, &payment.compute_identity(), Some(expiry))?;
         match result.as_deref().map(decode).transpose()? {
             Some(result) => {
                 let result = convert_result(batch, result)?;

@@ -10,10 +10,10 @@ mod checks;
 mod claims;
 mod copies;
 mod database;
-mod expiries;
 mod foreign_debits;
 mod history;
 mod identification;
+mod index;
 mod keys;
 mod known;
 mod legacy_records;
@@ -22,9 +22,10 @@ mod locks;
 mod lost_signatures;
 mod migration;
 mod payments;
+mod pending;
 mod readings;
 mod records;
-mod restore;
+mod requests;
 mod retention;
 mod signatures;
 mod store;
@@ -48,11 +49,11 @@ pub(crate) use self::{
     backup::{find_backup_time_s, measure_journal_bytes},
     cancellations::MissingRecord,
     checks::{Attempt, Delay, Verdict},
-    expiries::Expiry,
     listing::{PageCursor, PaymentKind},
     lost_signatures::LedgerView,
     payments::{PendingPayment, StoredPayment},
-    readings::PaymentRequest,
+    pending::Expiry,
+    requests::PaymentRequest,
     streak::Streak,
     withdrawals::{Withdrawal, WithdrawnMessage},
 };

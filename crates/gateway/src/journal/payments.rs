@@ -11,13 +11,14 @@ use serde::Deserialize;
 
 use super::{
     Journal,
-    cancellations::has_withdrawal_request,
-    claims::{allocate_sequence, insert_claim, is_pending, prepare_claim, remove_claim},
-    history::{PreparedEntry, record_transaction_ids},
-    keys::{Table, get_final_number},
-    readings::remove_reading,
+    claims::{allocate_sequence, insert_claim, prepare_claim, remove_claim},
+    index::{PreparedEntry, record_transaction_ids},
+    keys::Table,
+    pending::{
+        Event, Expiry, Pending, apply_event, is_pending, list_pending, list_pending_range, remove_pending,
+    },
     records::{Encoded, PreparedRecords, Records},
-    restore::{is_suspended, remove_suspension},
+    requests::remove_request,
     retention::PRUNED_PER_OPERATION,
     timing::MAX_HOLD_DAYS,
     token_usage::refund_token,
@@ -42,7 +43,7 @@ pub(crate) struct StoredPayment {
 /// A payment without a result, at the start of the gateway.
 pub(crate) struct PendingPayment {
     pub stored: StoredPayment,
-    pub has_expiry: bool,
+    pub expiry: Option<Expiry>,
     pub may_be_signed: bool,
     pub is_suspended: bool,
     pub has_withdrawal_request: bool,
@@ -87,6 +88,16 @@ impl Journal {
         self.database.run_with_callback(find, |stored| stored.map(callback)).await
     }
 
+    /// Stores each expiry for the payment with that sequence number.
+    pub(crate) async fn store_expiries(&self, expiries: Vec<(u64, Expiry)>) -> Result<(), Error> {
+        let store = move |records: Records| {
+            expiries.into_iter().try_for_each(|(sequence, expiry)| {
+                apply_event(records, sequence, Event::EstimateExpiry(expiry))
+            })
+        };
+        self.database.run_operation(store).await
+    }
+
     /// Gives a pending payment's amounts back to its token, and returns it as it is stored from now on.
     pub(crate) async fn remove_charge(
         &self,
@@ -109,18 +120,18 @@ impl Journal {
     /// Returns the payments without a result, in the order of their acceptance.
     pub(crate) async fn list_pending_payments(&self) -> Result<Vec<PendingPayment>, Error> {
         let list = |records: Records| {
-            let load = |(key, (batch_id, expires_at_ms)): (Vec<u8>, (String, Option<u64>))| {
-                let stored = read_payment(records, &batch_id)?;
-                anyhow::ensure!(stored.sequence == get_final_number(&key), "a pending payment is replaced");
+            let load = |(sequence, pending): (u64, Pending)| {
+                let stored = read_payment(records, &pending.batch_id)?;
+                anyhow::ensure!(stored.sequence == sequence, "a pending payment is replaced");
                 Ok(PendingPayment {
-                    has_expiry: expires_at_ms.is_some(),
-                    may_be_signed: true,
-                    is_suspended: is_suspended(records, stored.sequence)?,
-                    has_withdrawal_request: has_withdrawal_request(records, stored.sequence)?,
                     stored,
+                    expiry: pending.get_expiry(),
+                    may_be_signed: true,
+                    is_suspended: pending.is_suspended(),
+                    has_withdrawal_request: pending.has_withdrawal_request(),
                 })
             };
-            records.list_prefix(&Table::Pending.build_key(&[]))?.into_iter().map(load).collect()
+            list_pending(records)?.into_iter().map(load).collect()
         };
         self.database.run_operation(list).await
     }
@@ -133,7 +144,8 @@ impl Journal {
         result: PaymentResult,
         ledger_time_ms: u64,
     ) -> Result<(), Error> {
-        let entry = result.get_receipt().map(|receipt| PreparedEntry::new(receipt.position, &receipt.entry));
+        let entry =
+            result.get_receipt().and_then(|receipt| PreparedEntry::new(receipt.position, &receipt.entry));
         let encoded = encode_result(&result, ledger_time_ms);
         let record = move |records: Records| {
             match (sequence, result.get_receipt()) {
@@ -141,8 +153,7 @@ impl Journal {
                 (None, Some(receipt)) => record_transaction_ids(records, &payment, receipt)?,
                 (None, None) => {}
             }
-            std::iter::zip(entry.flatten(), result.get_receipt())
-                .try_for_each(|(prepared, receipt)| prepared.record(records, &receipt.entry))
+            entry.iter().try_for_each(|prepared| prepared.record(records))
         };
         self.database.run_operation(record).await
     }
@@ -203,13 +214,8 @@ pub(super) fn load_payment(records: Records, record: PaymentRecord) -> Result<St
 
 /// Returns the estimated time at which the oldest pending payment was accepted.
 pub(super) fn find_first_acceptance_ms(records: Records) -> Result<Option<u64>> {
-    let table = Table::Pending as u8;
-    let Some((_, (batch_id, _))) =
-        records.list_range::<(String, Option<u64>)>(&[table], &[table + 1], 1)?.pop()
-    else {
-        return Ok(None);
-    };
-    let Payment { origin, batch, .. } = &*read_payment(records, &batch_id)?.payment;
+    let Some((_, first)) = list_pending_range(records, &[], u64::MAX, 1)?.pop() else { return Ok(None) };
+    let Payment { origin, batch, .. } = &*read_payment(records, &first.batch_id)?.payment;
     let longest_hold_ms = batch.not_before_ms.map_or(0, |_| MAX_HOLD_DAYS * DAY_MS);
     let earliest_ms = batch.get_window_ms().start.saturating_sub(longest_hold_ms);
     Ok(Some(origin.as_ref().map_or(earliest_ms, |origin| origin.accepted_at_ms.max(earliest_ms))))
@@ -245,9 +251,9 @@ impl NewPayment {
     }
 
     /// Returns the sequence number of the new pending payment, which takes its identifiers.
-    pub fn insert(&self, records: Records, payment: &Payment, expires_at_ms: Option<u64>) -> Result<u64> {
+    pub fn insert(&self, records: Records, payment: &Payment, expiry: Option<Expiry>) -> Result<u64> {
         let (sequence, batch_id) = (allocate_sequence(records)?, &payment.batch.batch_id);
-        records.put_value(&Table::Pending.build_number_key(sequence, &[]), &(batch_id, expires_at_ms))?;
+        Pending::new(batch_id, expiry).store(records, sequence)?;
         records.put_value(&build_key(Table::Payments, batch_id), &(sequence, &self.encoded))?;
         insert_claim(records, payment, &self.claim, sequence).map(|()| sequence)
     }
@@ -258,9 +264,9 @@ pub(super) fn insert_payment(
     records: Records,
     payment: &Payment,
     identity: &Identity,
-    expires_at_ms: Option<u64>,
+    expiry: Option<Expiry>,
 ) -> Result<u64> {
-    NewPayment::new(payment, identity).insert(records, payment, expires_at_ms)
+    NewPayment::new(payment, identity).insert(records, payment, expiry)
 }
 
 /// Returns a [`PaymentRecord`] without its sequence number.
@@ -311,11 +317,8 @@ fn store_result(
     }
     result.get_receipt().iter().try_for_each(|receipt| record_transaction_ids(records, payment, receipt))?;
     let batch_id = &payment.batch.batch_id;
-    remove_suspension(records, sequence)?;
-    remove_reading(records, sequence)?;
-    for table in [Table::Pending, Table::CancellationRequests] {
-        records.remove_key(&table.build_number_key(sequence, &[]))?;
-    }
+    remove_pending(records, sequence)?;
+    remove_request(records, sequence)?;
     records.put_value(&Table::Finished.build_number_key(encoded.0, batch_id.as_bytes()), batch_id)?;
     records.put_value(&build_key(Table::Results, batch_id), encoded)
 }

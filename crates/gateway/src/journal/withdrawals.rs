@@ -10,11 +10,10 @@ use meridel_types::{BankId, CancellationKey, CancelledBatch, Entry, Error, Hash,
 
 use super::{
     Journal, StoredPayment,
-    cancellations::{CancellationRequest, has_withdrawal_request, store_request},
     keys::{Table, get_final_number},
     known::{KnownReader, is_retry},
     payments::{find_payment, list_payments, record_result},
-    readings::is_unverified,
+    pending::{Decision, Event, Pending, apply_event, is_pending_and},
     records::{Records, Trailing},
     signatures::{find_signature, remove_revoked_signature},
 };
@@ -173,14 +172,14 @@ fn withdraw_payment(
         return Ok(Withdrawal::Withdrawn(stored));
     }
     // Nothing is signed after a request, so only an entry can end it, whatever has changed since.
-    let is_too_late = match has_withdrawal_request(records, sequence)? {
+    let is_too_late = match is_pending_and(records, sequence, Pending::has_withdrawal_request)? {
         true => reader.find_ordered_copy(&payment.compute_identity())?.is_some(),
         false => reader.was_sent(payment)? && !is_revocable(records, &stored, &mut reader)?,
     };
     if stored.result.is_some() || is_too_late {
         return Ok(Withdrawal::TooLate(stored));
     }
-    store_request(records, sequence, &CancellationRequest::Withdrawal)?;
+    apply_event(records, sequence, Event::Decide(Decision::Withdrawal))?;
     Ok(Withdrawal::Requested(stored))
 }
 
@@ -189,7 +188,7 @@ fn is_revocable(records: Records, stored: &StoredPayment, reader: &mut KnownRead
     let signed_hash = compute_signed_hash(&stored.payment.batch);
     // A signature of version 1 has no history check, so only its expiry ends it.
     let has_check = find_signature(records, signed_hash)?.is_some_and(|copies| copies.ledger_size < u64::MAX);
-    Ok(is_unverified(records, stored.sequence)?
+    Ok(is_pending_and(records, stored.sequence, Pending::is_unverified)?
         && (has_check || !reader.may_settle(signed_hash)?)
         && reader.find_ordered_copy(&stored.payment.compute_identity())?.is_none())
 }

@@ -7,7 +7,6 @@ mod withdrawal_key;
 mod withdrawals;
 
 use std::{
-    collections::HashMap,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -78,11 +77,12 @@ impl Submitter {
         monitor: Arc<Monitor>,
     ) -> Result<Arc<Self>> {
         let mut queue = Queue::default();
-        let provisional = HashMap::<_, _>::from_iter(driver.journal.list_provisional_expiries().await?);
         for pending in driver.journal.list_pending_payments().await? {
-            let expiry_start = match provisional.get(&pending.stored.sequence) {
-                Some(&expiry) => Some(ExpiryStart { age_ms: None, ..ExpiryStart::new(Some(expiry)) }),
-                None => (!pending.has_expiry).then(|| ExpiryStart::new(None)),
+            let expiry_start = match pending.expiry {
+                Some(expiry) => expiry
+                    .provisional_start
+                    .map(|_| ExpiryStart { age_ms: None, ..ExpiryStart::new(Some(expiry)) }),
+                None => Some(ExpiryStart::new(None)),
             };
             queue.insert_payment(pending, expiry_start, get_unix_ms());
         }
@@ -191,7 +191,7 @@ impl Submitter {
         }
         let pending = PendingPayment {
             stored,
-            has_expiry: expiry.is_some(),
+            expiry,
             is_suspended: false,
             has_withdrawal_request: false,
             may_be_signed: false,
