@@ -17,7 +17,7 @@ use super::block::{BLOCK_OVERHEAD_BYTES, BlockHandle, BlockWriter, read_block};
 
 const LINE_BYTES: usize = 64;
 const KEYS_PER_LINE: u64 = 21;
-const LINES_PER_PAGE: u64 = 64;
+const LINES_PER_PAGE: u64 = if cfg!(test) { 2 } else { 256 };
 /// The filters of about 20 million single payments. A page beyond it is read for each search.
 const MAX_RESIDENT_BYTES: usize = 512 << 20;
 
@@ -25,7 +25,14 @@ static RESIDENT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Clone, Copy)]
 #[repr(align(64))]
-struct Line([u64; LINE_BYTES / 8]);
+pub struct Line([u64; LINE_BYTES / 8]);
+
+impl Line {
+    /// `mask` is from [`KeyHash::build_mask`].
+    pub fn contains(&self, mask: &Self) -> bool {
+        std::iter::zip(self.0, mask.0).fold(0, |missing, (word, bit)| missing | (bit & !word)) == 0
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct KeyHash(u64);
@@ -40,7 +47,7 @@ impl KeyHash {
     }
 
     /// Returns one bit for each word of a line.
-    fn build_mask(self) -> Line {
+    pub fn build_mask(self) -> Line {
         let bits = self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
         Line(std::array::from_fn(|index| 1 << ((bits >> (6 * index)) & 63)))
     }
@@ -85,19 +92,23 @@ impl Filter {
         Self { location, pages: (0..page_count).map(|_| OnceLock::new()).collect() }
     }
 
+    /// Returns the line that decides on `hash`, if it is in memory. This does not read it.
+    pub fn find_line(&self, hash: KeyHash) -> Option<&Line> {
+        let index = hash.select_line(self.location.line_count);
+        Some(&self.pages[(index / LINES_PER_PAGE) as usize].get()?[(index % LINES_PER_PAGE) as usize])
+    }
+
     pub fn may_contain(&self, hash: KeyHash, file: &File, file_id: u64) -> Result<bool> {
-        let line_index = hash.select_line(self.location.line_count);
-        let (page_index, mask) = (line_index / LINES_PER_PAGE, hash.build_mask());
-        let test_page = |page: &[Line]| {
-            let words = std::iter::zip(page[(line_index % LINES_PER_PAGE) as usize].0, mask.0);
-            words.fold(0, |missing, (word, bit)| missing | (bit & !word)) == 0
-        };
-        let slot = &self.pages[page_index as usize];
-        if let Some(page) = slot.get() {
-            return Ok(test_page(page));
+        if let Some(line) = self.find_line(hash) {
+            return Ok(line.contains(&hash.build_mask()));
         }
-        let page = self.read_page(page_index, file, file_id)?;
-        let (result, byte_count) = (test_page(&page), size_of_val(&*page));
+        let index = hash.select_line(self.location.line_count);
+        let (slot, page) = (
+            &self.pages[(index / LINES_PER_PAGE) as usize],
+            self.read_page(index / LINES_PER_PAGE, file, file_id)?,
+        );
+        let (result, byte_count) =
+            (page[(index % LINES_PER_PAGE) as usize].contains(&hash.build_mask()), size_of_val(&*page));
         if RESIDENT_BYTES.load(Ordering::Relaxed) < MAX_RESIDENT_BYTES && slot.set(page).is_ok() {
             RESIDENT_BYTES.fetch_add(byte_count, Ordering::Relaxed);
         }

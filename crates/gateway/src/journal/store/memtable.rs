@@ -129,13 +129,14 @@ impl Memtable {
 
     /// Returns the entries of one table from `start` on. With `hash`, those with other search keys may be
     /// missing. Without it, a hashed table is sorted for the call.
-    pub fn list_entries(&self, start: &[u8], hash: Option<KeyHash>) -> MemoryEntries<'_> {
+    pub fn list_entries(&self, start: &[u8], hash: Option<KeyHash>) -> Option<MemoryEntries<'_>> {
         let index = &self.indexes[usize::from(start[0])];
-        if index.changes.is_empty() {
-            return MemoryEntries::Ordered(
-                self,
-                index.ordered.range::<[u8], _>((Bound::Included(start), Bound::Unbounded)),
-            );
+        if !index.ordered.is_empty() {
+            let range = index.ordered.range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
+            return Some(MemoryEntries::Ordered(self, range));
+        }
+        if hash.is_some_and(|hash| !index.last_changes.contains_key(&hash)) {
+            return None;
         }
         let is_included = |&(key, _): &MemoryEntry| key >= start;
         let mut entries: SmallVec<_> = match hash {
@@ -148,7 +149,7 @@ impl Memtable {
         // The sort is stable, so the newest change of each key remains.
         entries.sort_by_key(|&(key, _)| key);
         entries.dedup_by_key(|&mut (key, _)| key);
-        MemoryEntries::Sorted(entries.into_iter())
+        Some(MemoryEntries::Sorted(entries.into_iter()))
     }
 
     /// `None` inserts a tombstone.

@@ -36,8 +36,10 @@ pub fn flush_memtable(
     mut writer: RunWriter,
     min_value_file_bytes: u64,
 ) -> Result<NewRun> {
-    let tables =
-        Vec::from_iter((0..=u8::MAX).map(|table| Vec::from_iter(memtable.list_entries(&[table], None))));
+    let tables = Vec::from_iter(
+        (0..=u8::MAX)
+            .map(|table| Vec::from_iter(memtable.list_entries(&[table], None).into_iter().flatten())),
+    );
     let values =
         tables.iter().flatten().filter_map(|&(key, value)| value.filter(|value| is_separable(key, value)));
     let mut separated = Vec::from_iter(values.enumerate());

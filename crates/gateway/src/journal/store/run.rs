@@ -13,7 +13,7 @@ use super::{
     block::{BlockCache, BlockHandle, copy_blocks, read_block},
     entry::{EntryRanges, Kind, read_entry, read_number, write_number},
     files::{FileKind, Files},
-    filter::{Filter, FilterLocation, KeyHash},
+    filter::{Filter, FilterLocation, KeyHash, Line},
 };
 use crate::journal::keys::is_hashed;
 
@@ -123,6 +123,11 @@ impl Run {
 
     pub fn find_section(&self, table: u8) -> Option<&Section> {
         self.footer.sections.get(usize::from(self.section_indexes[usize::from(table)]))
+    }
+
+    /// See [`Filter::find_line`].
+    pub fn find_filter_line(&self, table: u8, hash: KeyHash) -> Option<&Line> {
+        self.filters.get(usize::from(self.section_indexes[usize::from(table)]))?.find_line(hash)
     }
 
     /// Whether the run may have a key from `start` on in its table, and with the search key of `hash`.

@@ -18,6 +18,8 @@ use crate::journal::keys::{find_search_key, get_search_key, is_hashed};
 const CACHE_BYTES: usize = 64 << 20;
 /// A scan that starts with this many tombstones remembers them.
 const MIN_SKIPPED_COUNT: usize = if cfg!(test) { 2 } else { 32 };
+/// The filters of further runs are read one by one.
+const PROBED_RUN_COUNT: usize = if cfg!(test) { 4 } else { 32 };
 
 pub struct Tree {
     pub active: Memtable,
@@ -44,10 +46,8 @@ impl Tree {
                 return Ok(value.map(visit));
             }
         }
-        for run in self.runs.iter().rev() {
-            if run.may_contain(key, Some(hash))?
-                && let Some(cursor) = run.seek(key, &self.cache)?.filter(|cursor| cursor.get_key() == key)
-            {
+        for run in select_runs(&self.runs, key, Some(hash))? {
+            if let Some(cursor) = run.seek(key, &self.cache)?.filter(|cursor| cursor.get_key() == key) {
                 return Ok(cursor.read_value()?.map(|value| visit(&value)));
             }
         }
@@ -102,14 +102,14 @@ impl Tree {
         hash: Option<KeyHash>,
         visit: impl FnMut(&LayerCursor) -> Result<bool>,
     ) -> Result<()> {
-        let mut cursors = SmallVec::new();
+        let (runs, mut cursors) = (select_runs(&self.runs, start, hash)?, SmallVec::new());
         for memtable in [&self.active, &self.frozen] {
-            cursors.extend(LayerCursor::from_entries(memtable.list_entries(start, hash)));
-        }
-        for run in self.runs.iter().rev() {
-            if run.may_contain(start, hash)? {
-                cursors.extend(run.seek(start, &self.cache)?.map(LayerCursor::Run));
+            if let Some(cursor) = memtable.list_entries(start, hash).and_then(LayerCursor::from_entries) {
+                cursors.push(cursor);
             }
+        }
+        for run in runs {
+            cursors.extend(run.seek(start, &self.cache)?.map(LayerCursor::Run));
         }
         visit_entries(&mut cursors, visit)
     }
@@ -159,13 +159,31 @@ impl Tree {
     }
 }
 
-/// Answers from the filters.
-pub fn may_contain(runs: &[Arc<Run>], key: &[u8]) -> Result<bool> {
-    let hash = Some(KeyHash::new(get_search_key(key)));
-    for run in runs {
-        if run.may_contain(key, hash)? {
-            return Ok(true);
+/// Returns the runs for which [`Run::may_contain`] holds, the newest first.
+fn select_runs<'a>(
+    runs: &'a [Arc<Run>],
+    start: &[u8],
+    hash: Option<KeyHash>,
+) -> Result<SmallVec<[&'a Run; 4]>> {
+    // The lines are located first and read in a loop without a branch, so that their cache misses overlap.
+    let mut absent_bits = 0u64;
+    if let Some(hash) = hash.filter(|_| is_hashed(start)) {
+        let (mut lines, mask) = ([None; PROBED_RUN_COUNT], hash.build_mask());
+        std::iter::zip(&mut lines, runs).for_each(|(line, run)| *line = run.find_filter_line(start[0], hash));
+        for (index, line) in lines.iter().take(runs.len()).enumerate() {
+            absent_bits |= u64::from(!line.unwrap_or(&mask).contains(&mask)) << index;
         }
     }
-    Ok(false)
+    let mut selected = SmallVec::new();
+    for (index, run) in runs.iter().enumerate().rev() {
+        if (index >= PROBED_RUN_COUNT || absent_bits >> index & 1 == 0) && run.may_contain(start, hash)? {
+            selected.push(&**run);
+        }
+    }
+    Ok(selected)
+}
+
+/// Answers from the filters.
+pub fn may_contain(runs: &[Arc<Run>], key: &[u8]) -> Result<bool> {
+    Ok(!select_runs(runs, key, Some(KeyHash::new(get_search_key(key))))?.is_empty())
 }
