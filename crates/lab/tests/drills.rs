@@ -24,6 +24,9 @@ macro_rules! define_tests {
 define_tests! {
     kill_leader: "--voters 4",
     freeze_leader: "--voters 4",
+    paused_voter: "--voters 4 --sites 4",
+    slow_node: "--voters 4 --sites 4",
+    lagging_node: "--voters 4 --sites 4",
     kill_voters: "--voters 4",
     kill_leaders: "--voters 7 --fault-bound 2",
     kill_all: "--voters 4",

@@ -9,7 +9,7 @@ use self::DrillName::*;
 use super::{
     Drill, DrillOptions, churn, flaky_links,
     floor::{self, Resolution},
-    liars, limited_links, outages,
+    liars, limited_links, outages, slow_nodes,
     storm::{self, Variant},
     strategy,
 };
@@ -25,6 +25,12 @@ pub enum DrillName {
     KillLeader,
     /// The leader is frozen with SIGSTOP.
     FreezeLeader,
+    /// Five sites. A follower is frozen with SIGSTOP, and catches up while the load lasts.
+    PausedVoter,
+    /// Five sites. A follower's host runs it a third of the time, and its bank is compared with the others.
+    SlowNode,
+    /// The same, with a follower that gets its messages 200 ms late.
+    LaggingNode,
     /// f followers are killed.
     KillVoters,
     /// The leader and the next f - 1 leaders are killed at once.
@@ -97,11 +103,16 @@ impl DrillName {
             FlakyLinks => 600,
             LimitedLinks | Strategy => 90,
             SaturatedLinks | SlowSite => 20,
+            PausedVoter => 2,
+            SlowNode | LaggingNode => 20,
             _ => 5,
         })
     }
 
     pub fn set_default_links(self, cluster: &mut ClusterOptions) {
+        if matches!(self, PausedVoter | SlowNode | LaggingNode) {
+            cluster.sites.get_or_insert(5);
+        }
         if matches!(self, LimitedLinks | SaturatedLinks | SlowSite) {
             cluster.sites.get_or_insert(5);
             cluster.link_mbit_s.get_or_insert(if self == SaturatedLinks { 10.0 } else { 100.0 });
@@ -158,6 +169,9 @@ impl DrillName {
         match self {
             KillLeader => outages::fail_leader(drill, Action::Kill, 100.0),
             FreezeLeader => outages::fail_leader(drill, Action::Pause, 300.0),
+            PausedVoter => slow_nodes::pause_voter(drill),
+            SlowNode => slow_nodes::stall_node(drill),
+            LaggingNode => slow_nodes::delay_node(drill),
             KillVoters => outages::kill_followers(drill),
             KillLeaders => outages::kill_leaders(drill),
             KillAll => outages::kill_all(drill),

@@ -8,6 +8,7 @@ mod floor;
 mod liars;
 mod limited_links;
 mod outages;
+mod slow_nodes;
 mod storm;
 mod strategy;
 

@@ -42,6 +42,7 @@ struct Shared {
     progress: Mutex<Progress>,
     is_stopping: AtomicBool,
     is_scheduling: AtomicBool,
+    is_bank_restart_due: AtomicBool,
 }
 
 pub struct Load {
@@ -58,6 +59,7 @@ impl Load {
             progress: Mutex::default(),
             is_stopping: AtomicBool::new(false),
             is_scheduling: AtomicBool::new(true),
+            is_bank_restart_due: AtomicBool::new(false),
         });
         let (for_pacer, for_recorder) = (Arc::clone(&shared), Arc::clone(&shared));
         thread::spawn(move || for_pacer.pace_operations(schedule));
@@ -66,6 +68,11 @@ impl Load {
 
     pub fn get_progress(&self) -> Progress {
         *lock(&self.shared.progress)
+    }
+
+    /// Makes [`Statistics::banks`](super::Statistics::banks) forget the batches that have ended.
+    pub fn restart_bank_latencies(&self) {
+        self.shared.is_bank_restart_due.store(true, SeqCst);
     }
 
     pub fn get_pending_count(&self) -> u64 {
@@ -128,6 +135,9 @@ impl Shared {
             let completions = std::mem::take(&mut *lock(&self.completions));
             self.update_progress(&completions);
             recorder.record_completions(completions).inspect_err(|_| self.is_stopping.store(true, SeqCst))?;
+            if self.is_bank_restart_due.swap(false, SeqCst) {
+                recorder.statistics.banks.clear();
+            }
             if is_finished {
                 return Ok(recorder);
             }
