@@ -3,7 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, Ordering},
     },
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -19,6 +19,7 @@ use meridel_types::{
 use crate::{
     ClientConfig, ClientError, NodeEndpoint, NodeFailure, Verifier,
     chain_table::ChainTable,
+    entry_selector::EntrySelector,
     failover_window::FailoverWindow,
     hedging::{CallKind, Hedging},
     node::Node,
@@ -52,6 +53,7 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// The least time without an answer after which one more node is asked. It grows up to eightfold
     /// with the observed latency. A node that does not even answer a ping gets three eighths of it.
+    /// If batches take over a fifth of it, the client compares its first node with others.
     pub hedge_delay: Duration,
     /// The day of settlement in this zone is the value date of the batches that the client builds.
     pub business_time_zone: BusinessTimeZone,
@@ -82,6 +84,7 @@ pub(crate) struct ClientInner {
     pub hedging: [Hedging; 3],
     pub failover_window: FailoverWindow,
     pub chains: ChainTable,
+    pub entry_selector: Mutex<EntrySelector>,
     /// Asks the members' own addresses for the member list, if the configured nodes have pinned keys.
     pub discovery_client: Option<Client>,
     /// For a search without `discovery_client`, and for one with it.
@@ -114,6 +117,10 @@ impl Client {
         let inner = ClientInner {
             nodes,
             chains: ChainTable::default(),
+            entry_selector: Mutex::new(EntrySelector::new(
+                options.hedge_delay / 5,
+                tokio::time::Instant::now(),
+            )),
             discovery_client: discovery_client.transpose()?,
             is_searching_members: Default::default(),
             rule_version: RuleVersionCache::new(options.verifier.get_genesis().version),

@@ -17,6 +17,8 @@ mod config;
 mod conflict;
 mod connection;
 mod delivery;
+mod entry_routing;
+mod entry_selector;
 mod epoch_store;
 mod error;
 mod failover;

@@ -21,16 +21,9 @@ impl Client {
     pub async fn submit_batch(&self, batch: &SignedBatch) -> Result<Receipt, ClientError> {
         batch.validate().map_err(ClientError::Invalid)?;
         self.check_chain_id(batch.chain_id)?;
-        let is_requested = |receipt: &Receipt| {
-            receipt
-                .entry
-                .as_batch()
-                .is_some_and(|ordered| ordered.get_content_hash() == batch.get_content_hash())
-                || receipt.entry.is_copy_with_derived_uetrs(batch)
-        };
         let receipt = loop {
             let epoch = self.inner.verifier.get_newest_epoch();
-            match self.fetch_receipt(Request::Submit(Item::Batch(batch.clone())), is_requested).await {
+            match self.route_batch(batch).await {
                 Err(ClientError::Refused { error, banks }) if error.code == ErrorCode::Cancelled => {
                     Box::pin(self.confirm_cancellation(error, banks, epoch)).await?
                 }
@@ -117,15 +110,9 @@ impl Client {
         request: Request,
         is_requested: impl Fn(&Receipt) -> bool,
     ) -> Result<Receipt, ClientError> {
-        let (kind, link) = match &request {
-            Request::Submit(Item::Batch(batch)) => {
-                (CallKind::Batch, Some(self.inner.chains.register_batch(batch)))
-            }
-            Request::Submit(_) => (CallKind::Control, None),
-            _ => (CallKind::Lookup, None),
-        };
+        let kind = if matches!(request, Request::Submit(_)) { CallKind::Control } else { CallKind::Lookup };
         let (request, is_requested) = (&request, &is_requested);
-        self.call_in_chain(kind, link, |node| async move {
+        self.call_with_failover(kind, |node| async move {
             self.request_receipt(&node, request, is_requested).await
         })
         .await

@@ -10,4 +10,5 @@ mod lies;
 mod mock_ledger;
 mod mock_node;
 mod overload;
+mod slow_entry_node;
 mod transport;
