@@ -18,4 +18,4 @@ Model testers of the fixes for 0.5.0 saw each of these once:
 - With the gateway's clock ahead together with the voters', a token paid twice its `daily_amount`.
 - With ledger time 10 days ahead, an offline `motion propose freeze` was refused as expired. `meridel freeze` worked.
 - Root's `keys rotate` wrote the gateway user's key, and then failed on a `--public-output` in root's directory.
-- On an overloaded machine, a node stayed in `recovering` once, and two others refused connections after a start. Their logs were lost.
+- On an overloaded machine, two nodes refused connections after a start. A third stayed in `recovering`, for which [one cause](bugs/late-snapshot-refused.md) is now fixed. Their logs were lost.

@@ -182,7 +182,7 @@ impl<S: Store> Replica<S> {
         let awaited_markers = self.reads.collect_awaited_markers();
         let snapshot = first_link_epoch.map(|first_link_epoch| SnapshotRequest {
             first_link_epoch,
-            anchor_size: self.select_anchor_size(),
+            anchor_size: self.prepare_snapshot_request(bank),
         });
         self.send_to(
             bank,

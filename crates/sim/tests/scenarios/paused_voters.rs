@@ -1,7 +1,11 @@
 //! A voter that has paused catches up while the load lasts, and votes again.
 
+use std::{cell::Cell, rc::Rc};
+
 use meridel_replica::{FragmentJoiner, Interceptor, Message, Now, Routed};
-use meridel_sim::{Cluster, LoadOptions, MILLISECOND_US, NodeIndex, SECOND_US, Violation};
+use meridel_sim::{
+    Cluster, Envelope, LoadOptions, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US, Violation,
+};
 use meridel_types::api::{NodePhase, NodeStatus};
 
 use crate::support::*;
@@ -139,6 +143,43 @@ fn slow_servers_keep_no_paused_voter_from_rejoining() -> TestResult {
         cluster.start_and_warm_up()?;
         let node = cluster.list_followers()[0];
         check_catch_up(&mut cluster, &options, node, (2, 2))?;
+    }
+    Ok(())
+}
+
+/// The ledger grows by more than `snapshot_distance` while each snapshot is on its way, as for a node on a busy host.
+#[test]
+fn a_restarted_voter_accepts_a_snapshot_that_arrives_late() -> TestResult {
+    for seed in 1..=3 {
+        let mut config = build_config(4, 1);
+        config.settings.snapshot_distance = 4;
+        let mut cluster = Cluster::new(config, seed);
+        cluster.start_and_settle()?;
+        let (leader, node) = (cluster.get_leader(), cluster.list_followers()[0]);
+        cluster.crash_node(node);
+        let is_holding = Rc::new(Cell::new(true));
+        for round in 0..4 {
+            let (is_held, is_response) = (Rc::clone(&is_holding), |envelope: &Envelope| {
+                matches!(envelope.message, Message::SyncResponse(_))
+            });
+            let hold = cluster
+                .add_rule(RuleAction::Hold, move |envelope| is_response(envelope) && is_held.replace(false));
+            let drop = cluster.add_rule(RuleAction::Drop, is_response);
+            if round == 1 {
+                cluster.start_node(node)?;
+            }
+            // Only the first response arrives, and only after every voter has claimed newer entries.
+            is_holding.set(true);
+            cluster.run_for(SECOND_US)?;
+            for index in 0..10 {
+                cluster.commit_batch(leader, &format!("{round}-{index}"))?;
+            }
+            cluster.run_for(300 * MILLISECOND_US)?;
+            cluster.remove_rule(drop);
+            cluster.remove_rule(hold);
+        }
+        assert_ne!(cluster.get_status(node).phase, NodePhase::Recovering, "seed {seed}");
+        assert!(cluster.get_counter(node, "snapshots") > 0, "seed {seed}");
     }
     Ok(())
 }

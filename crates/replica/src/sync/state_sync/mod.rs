@@ -28,6 +28,8 @@ use crate::{
 const ENTRIES_PER_EPOCH: u64 = 100;
 /// Half of a message's limit. The rest is for the links and the three entries.
 const MAX_SNAPSHOT_BYTES: usize = 8 << 20;
+/// About the size of a batch with one transfer.
+const MIN_ENTRY_BYTES: u64 = 200;
 const LINKS_PER_RECORD: usize = 64;
 /// Decoded entries are stored and freed in groups that stay in the processor's cache.
 const ENTRIES_PER_APPEND: usize = 32;
@@ -39,6 +41,8 @@ pub(crate) struct StateSync {
     /// The links of the snapshot that the log holds next, by epoch.
     logged_links: BTreeMap<u64, EpochLink>,
     anchor: Anchor,
+    /// The size that f + 1 voters claimed when each peer was asked, if that was beyond the own.
+    requested_sizes: BTreeMap<BankId, u64>,
     table_restore: TableRestore,
     window_download: WindowDownload,
 }
@@ -121,15 +125,25 @@ impl<S: Store> Replica<S> {
         verified.max(self.epoch.membership.get_fault_bound()).into()
     }
 
-    pub(crate) fn select_anchor_size(&mut self) -> Option<u64> {
+    /// Runs when `bank` is asked for a snapshot, and returns the anchor size for that request.
+    pub(crate) fn prepare_snapshot_request(&mut self, bank: BankId) -> Option<u64> {
+        let claimed_size = self.compute_claimed_size();
+        // An unanswered request keeps its size, since its response may be the next to arrive.
+        if claimed_size > self.log.stored_size {
+            self.state_sync.requested_sizes.entry(bank).or_insert(claimed_size);
+        }
+        self.state_sync.anchor.select_size(claimed_size, self.now.monotonic_us)
+    }
+
+    /// Returns the ledger size that f + 1 voters claim.
+    fn compute_claimed_size(&self) -> u64 {
         let voters = self
             .peers
             .by_bank
             .iter()
             .filter(|(bank, peer)| peer.is_connected && self.is_verified_voter(**bank));
         let sizes = voters.map(|(_, peer)| peer.progress.ledger_size);
-        let claimed_size = select_reached_value(sizes, self.get_verified_fault_bound() + 1);
-        self.state_sync.anchor.select_size(claimed_size, self.now.monotonic_us)
+        select_reached_value(sizes, self.get_verified_fault_bound() + 1)
     }
 
     /// Returns the first epoch whose link is not verified, if a snapshot would be accepted. Only a
@@ -143,7 +157,8 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn apply_state_sync(&mut self, sender: BankId, response: &SyncResponse) -> Fallible {
         let Some(first_epoch) = self.prepare_state_sync() else { return Ok(()) };
-        match self.verify_state_sync(first_epoch, response) {
+        let requested_size = self.state_sync.requested_sizes.remove(&sender);
+        match self.verify_state_sync(first_epoch, requested_size, response) {
             Ok(Some((certificate, snapshot))) => self.adopt_snapshot(sender, certificate, snapshot),
             Ok(None) => Ok(()),
             Err(error) => {
@@ -158,6 +173,7 @@ impl<S: Store> Replica<S> {
     fn verify_state_sync<'a>(
         &mut self,
         first_epoch: u64,
+        requested_size: Option<u64>,
         response: &'a SyncResponse,
     ) -> Result<Option<(Verified<Certificate>, &'a CertifiedSnapshot)>, Error> {
         let membership = &self.epoch.membership;
@@ -172,7 +188,7 @@ impl<S: Store> Replica<S> {
         }
         let Some(snapshot) = response.snapshot.as_deref() else { return Ok(None) };
         let Ok(membership) = chain.get_membership(snapshot.certificate.header.epoch) else { return Ok(None) };
-        if !self.is_useful_snapshot(&snapshot.certificate) {
+        if !self.is_useful_snapshot(&snapshot.certificate, requested_size) {
             return Ok(None);
         }
         let certificate = membership.verify_commit(&snapshot.certificate)?;
@@ -196,14 +212,17 @@ impl<S: Store> Replica<S> {
         peers.filter(|(bank, _)| self.is_verified_voter(**bank)).count()
     }
 
-    /// There is only one gap per run, so a snapshot is refused if f + 1 voters claim much more.
-    fn is_useful_snapshot(&self, certificate: &Certificate) -> bool {
+    /// There is only one gap per run, so a snapshot is refused if f + 1 voters claim much more. Their claim at the time
+    /// of the request is `requested_size`: under load every snapshot is outdated by the time that a slow node reads it.
+    fn is_useful_snapshot(&self, certificate: &Certificate, requested_size: Option<u64>) -> bool {
         let (header, own) = (&certificate.header, self.get_progress());
         let outdated_size = header.ledger.size.saturating_add(self.config.settings.snapshot_distance);
+        let is_outdated = requested_size.is_none_or(|size| size > outdated_size)
+            && self.count_voters(|progress| progress.ledger_size > outdated_size)
+                > usize::from(self.epoch.membership.get_fault_bound());
         (header.epoch, header.get_rank()) >= (own.epoch, own.committed_rank)
             && header.ledger.size > own.ledger_size
-            && self.count_voters(|progress| progress.ledger_size > outdated_size)
-                <= usize::from(self.epoch.membership.get_fault_bound())
+            && !is_outdated
     }
 
     fn adopt_snapshot(
@@ -243,6 +262,7 @@ impl<S: Store> Replica<S> {
             "adopted a snapshot; fetching its entries from first_position on"
         );
         self.count_event("snapshots");
+        self.credit_skipped_traffic((size - self.log.stored_size).saturating_mul(MIN_ENTRY_BYTES));
         self.add_to_counter("snapshot_links", links.len() as u64);
         let snapshot = SnapshotRecord {
             certificate: certificate.to_arc(),
