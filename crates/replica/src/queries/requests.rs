@@ -119,6 +119,7 @@ impl<S: Store> Replica<S> {
         self.chain.is_detached()
             && !self.chain.is_restoring
             && !self.is_recovering()
+            && self.is_replay_ending()
             && self.now.unix_ms.abs_diff(self.chain.ledger.get_time_ms()) <= MAX_DETACHED_AGE_MS
     }
 

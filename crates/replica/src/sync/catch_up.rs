@@ -409,6 +409,12 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Under heavy load even a recent ledger can lack seconds of replay.
+    pub(crate) fn is_replay_ending(&self) -> bool {
+        let missing_count = self.chain.root.get_ledger().size.saturating_sub(self.chain.ledger.get_size());
+        missing_count <= MAX_ENTRIES_PER_REQUEST || self.catch_up.rejoin.is_near()
+    }
+
     /// Runs after a commit whose blocks this node has not rebuilt.
     fn release_skipped_lane_data(&mut self) {
         let root_height = self.chain.root.get_rank().height;

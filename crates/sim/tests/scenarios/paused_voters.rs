@@ -6,7 +6,10 @@ use meridel_replica::{FragmentJoiner, Interceptor, Message, Now, Routed};
 use meridel_sim::{
     Cluster, Envelope, LoadOptions, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US, Violation,
 };
-use meridel_types::api::{NodePhase, NodeStatus};
+use meridel_types::{
+    ErrorCode,
+    api::{NodePhase, NodeStatus},
+};
 
 use crate::support::*;
 
@@ -181,5 +184,26 @@ fn a_restarted_voter_accepts_a_snapshot_that_arrives_late() -> TestResult {
         assert_ne!(cluster.get_status(node).phase, NodePhase::Recovering, "seed {seed}");
         assert!(cluster.get_counter(node, "snapshots") > 0, "seed {seed}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_node_with_a_long_replay_refuses_batches_although_its_ledger_is_recent() -> TestResult {
+    let options =
+        LoadOptions { batches_per_s: 8_000, transfer_count: 1, drain_s: 0, ..build_options(4, 1, 2) };
+    let mut cluster = start_cluster(&options)?;
+    let node = cluster.list_followers()[0];
+    let partition = cluster.isolate_nodes(&[node]);
+    cluster.run_load(&options, |_, _| Ok(()))?;
+    cluster.add_rule(RuleAction::Drop, |envelope| matches!(envelope.message, Message::EntryRequest(_)));
+    cluster.remove_rule(partition);
+    cluster.wait_until("the node is detached", |cluster| {
+        cluster.get_status(node).phase == NodePhase::CatchingUp
+    })?;
+    let time_ms = cluster.checker.get_entries()[0].time_ms;
+    assert!(cluster.get_unix_ms() < time_ms + 1_900, "the node's ledger is recent");
+    let operation = cluster.submit_once(node, cluster.sign_batch(cluster.build_batch(node, "new", 1)));
+    cluster.run_for(10 * MILLISECOND_US)?;
+    assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::Unavailable));
     Ok(())
 }
