@@ -3,6 +3,7 @@
 mod approval;
 mod audit;
 mod backup;
+mod balance_proof;
 mod checkpoint;
 mod connect;
 mod demo;
@@ -78,8 +79,12 @@ enum Command {
     Status(connect::ClientArguments),
     /// List the members, fresh and verified
     Members(read::MembersArguments),
-    /// Check a receipt file offline
+    /// Check a receipt file offline; for a statement, see prove-balance
     Verify(receipt::VerifyArguments),
+    /// Write a proof of the current balance, or of a day's closing balance
+    ProveBalance(balance_proof::ProveArguments),
+    /// Check a proof of a balance offline
+    VerifyBalance(balance_proof::VerifyArguments),
     /// Fetch a verified receipt by position or batch id
     Receipt(receipt::ReceiptArguments),
     /// List verified entries of the ledger
@@ -187,6 +192,8 @@ async fn run_tool(command: Command, output: &Output) -> Result<()> {
         Command::Status(arguments) => read::show_status(arguments, output).await,
         Command::Members(arguments) => read::show_members(arguments, output).await,
         Command::Verify(arguments) => receipt::verify_receipt(arguments, output),
+        Command::ProveBalance(arguments) => balance_proof::prove_balance(arguments, output).await,
+        Command::VerifyBalance(arguments) => balance_proof::verify_balance(&arguments, output),
         Command::Receipt(arguments) => receipt::fetch_receipt(arguments, output).await,
         Command::History(arguments) => history::show_history(arguments, output).await,
         Command::Feed(arguments) => history::show_feed(arguments, output).await,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridel_types::{
     Account, BankId, Certificate, Controls, Currency, ErrorCode, Halt, Hash, LedgerCommitment, MemberRecord,
-    Membership, Nonce, ReadQuery,
+    Membership, Nonce, ReadProof, ReadQuery,
     api::{Request, Response},
     health::MAX_LEDGER_LEAD_MS,
 };
@@ -27,6 +27,9 @@ pub struct VerifiedRead {
     pub controls: Controls,
     /// Empty unless the read asked for them.
     pub members: Vec<MemberRecord>,
+    /// With `proof`, it lets others verify the accounts. The proof omits the members.
+    pub query: ReadQuery,
+    pub proof: Arc<ReadProof>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -105,7 +108,7 @@ impl Client {
         // The voters of a closed epoch could certify any nonce with their old keys.
         let oldest_epoch = verifier.read_newest_epoch().await;
         let attempt = |node: Arc<Node>| async move {
-            let Response::Read(proof) = node.call(request).await? else {
+            let Response::Read(mut proof) = node.call(request).await? else {
                 return Err(NodeFailure::from_unexpected_response());
             };
             let header = proof.certificate.header;
@@ -119,14 +122,18 @@ impl Client {
             let certificate = self.verify_certificate(&node, &proof.certificate).await?;
             let epoch = header.epoch + u64::from(header.ledger.is_closing());
             self.fetch_epoch_links(&node, epoch).await?;
+            let leaf = proof.accounts.as_ref().map(|(leaf, _)| leaf);
+            proof.certificate = Arc::clone(&certificate);
             Ok(VerifiedRead {
                 membership: verifier.get_membership(epoch).map_err(NodeFailure::InvalidAnswer)?,
                 ledger: header.ledger,
                 certificate,
-                halt: proof.state.halt,
-                controls: proof.accounts.as_ref().map_or_else(Controls::default, |(leaf, _)| leaf.controls),
-                accounts: proof.accounts.map_or_else(Vec::new, |(leaf, _)| leaf.accounts),
-                members: proof.members.unwrap_or_default(),
+                halt: proof.state.halt.clone(),
+                controls: leaf.map_or_else(Controls::default, |leaf| leaf.controls),
+                accounts: leaf.map_or_else(Vec::new, |leaf| leaf.accounts.clone()),
+                members: proof.members.take().unwrap_or_default(),
+                query: ReadQuery { include_members: false, ..query },
+                proof: proof.into(),
             })
         };
         let read = self.call_with_failover(CallKind::Control, attempt).await?;

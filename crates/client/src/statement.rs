@@ -42,6 +42,8 @@ pub struct StatementScope {
     pub opening_balance: i64,
     /// See [`Client::has_reopened_period`].
     pub is_reopened: bool,
+    /// The limit after the last of `positions`, if a fresh read of an open period has shown it; else 0.
+    pub credit_limit: u64,
 }
 
 impl StatementQuery {
@@ -100,6 +102,7 @@ impl<W: Write> StatementBuilder<W> {
                 .find_exponent(currency)
                 .expect("genesis has each account's currency"),
             opening_balance: scope.opening_balance,
+            credit_limit: scope.credit_limit,
             positions: scope.positions.clone(),
             is_replacement: scope.is_reopened,
             start_ms: period_ms.start,
@@ -142,7 +145,7 @@ impl Client {
     ) -> Result<Statement, ClientError> {
         let &StatementQuery { bank, currency, ref period_ms, .. } = query;
         let read = self.read_state(Some(bank), false).await?;
-        let (balance, ledger) = (read.find_account(bank, currency)?.balance, read.ledger);
+        let (account, ledger) = (read.find_account(bank, currency)?, read.ledger);
         let has_ended = query.check_period(ledger.time_ms)?;
         let start = self.find_position_by_time(period_ms.start, ledger.size).await?;
         let end = if has_ended {
@@ -150,9 +153,10 @@ impl Client {
         } else {
             ledger.size
         };
-        let opening_balance = self.compute_balance_before(query, start, ledger, balance).await?;
+        let opening_balance = self.compute_balance_before(query, start, ledger, account.balance).await?;
         let is_reopened = self.has_reopened_period(period_ms.end, end).await?;
-        let scope = StatementScope { positions: start..end, opening_balance, is_reopened };
+        let credit_limit = if has_ended { 0 } else { account.credit_limit };
+        let scope = StatementScope { positions: start..end, opening_balance, is_reopened, credit_limit };
         let time_ms = query.limit_ledger_time_ms(ledger.time_ms, compute_confirmed_time_ms(ledger.time_ms));
         let mut builder = StatementBuilder::new(&self.inner.verifier, query, time_ms, scope, output)?;
         self.visit_movements(query, start..end, ledger, |movement| builder.add_movement(movement)).await?;

@@ -130,7 +130,8 @@ impl HistoryIndex {
             }
             let opening_balance = snapshot.find_balance(currency, start)?;
             let is_reopened = snapshot.state.has_reopened_period(period_ms.end, end);
-            Ok((view, StatementScope { positions: start..end, opening_balance, is_reopened }))
+            let credit_limit = account.filter(|_| !has_ended).map_or(0, |account| account.credit_limit);
+            Ok((view, StatementScope { positions: start..end, opening_balance, is_reopened, credit_limit }))
         })
         .await
     }

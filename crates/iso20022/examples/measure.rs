@@ -29,6 +29,7 @@ fn write_statement(format: StatementFormat, entry_count: u64) -> io::Result<()> 
         currency: get_euro(),
         exponent: 2,
         opening_balance: 0,
+        credit_limit: 0,
         start_ms: TEST_TIME_MS,
         end_ms: TEST_TIME_MS + DAY_MS,
         is_final: true,

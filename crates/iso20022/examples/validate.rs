@@ -65,7 +65,12 @@ fn main() -> Result<(), Box<dyn Error>> {
         validate_xml(&Path::new(&xsd_directory).join("pacs.002.001.10.xsd"), &report.to_xml(TEST_TIME_MS))?;
     }
     for (entries, is_final) in [(fixtures::build_entries(), true), (Vec::new(), false)] {
-        let header = StatementHeader { is_final, is_replacement: is_final, ..fixtures::build_header() };
+        let header = StatementHeader {
+            is_final,
+            is_replacement: is_final,
+            credit_limit: 1,
+            ..fixtures::build_header()
+        };
         for (format, version) in [(StatementFormat::Camt053, "08"), (StatementFormat::Camt053v2, "02")] {
             let schema_path = Path::new(&xsd_directory).join(format!("camt.053.001.{version}.xsd"));
             if format == StatementFormat::Camt053v2 && !schema_path.exists() {

@@ -301,7 +301,9 @@ fn compute_statement_digest(header: &StatementHeader) -> Hash {
     let period = (chain_id, bank, currency, start_ms, end_ms);
     let domain = match header {
         // An interim statement can gain entries while ledger time stands still.
-        StatementHeader { is_final: false, .. } => "meridel/interim-statement/2",
+        StatementHeader { is_final: false, credit_limit: 0, .. } => "meridel/interim-statement/2",
+        // Only a fresh read has the limit, so the same positions exist with and without it.
+        StatementHeader { is_final: false, .. } => "meridel/interim-statement-with-limit/1",
         StatementHeader { is_replacement: true, .. } => "meridel/replacement-statement/1",
         _ => return Hash::digest_value("meridel/account-statement/1", &period),
     };
@@ -341,6 +343,16 @@ fn build_preamble(
     ] {
         xml.open_element("Bal");
         xml.write_text("Tp/CdOrPrtry/Cd", code);
+        // A limit that the schema cannot represent must not fail the statement.
+        if code == "ITBD"
+            && header.credit_limit > 0
+            && let Ok(limit) = format_magnitude(header.credit_limit.into(), header.exponent)
+        {
+            xml.open_element("CdtLine");
+            xml.write_text("Incl", "false");
+            xml.write_amount(header.currency, &limit);
+            xml.close_element();
+        }
         write_signed_amount(&mut xml, account, balance)?;
         xml.write_text("Dt/Dt", &header.time_zone.get_date(time_ms).to_string());
         xml.close_element();

@@ -47,6 +47,8 @@ pub struct StatementHeader {
     pub exponent: u8,
     /// The balance in minor units after every entry before `start_ms`.
     pub opening_balance: i64,
+    /// The credit limit of an interim balance in minor units, or 0 to state none. A closing balance has none.
+    pub credit_limit: u64,
     /// The first ledger time in the period.
     pub start_ms: u64,
     /// The first ledger time after the period.

@@ -1,4 +1,4 @@
-//! The runbooks for a stolen payment key and for a default.
+//! The runbooks for a stolen payment key, for a default and for funding by an agent.
 
 use std::{
     io::{self, Read, Write},
@@ -7,8 +7,9 @@ use std::{
     thread,
 };
 
+use meridel_client::get_unix_ms;
 use meridel_types::{
-    ErrorCode, Item, SignedMotion,
+    Date, ErrorCode, Item, SignedMotion,
     api::{ClientFrame, Request, STREAM_PREAMBLE},
     decode, encode,
 };
@@ -16,7 +17,7 @@ use serde_json::{Value, json};
 
 use crate::{
     governance::{install_key, rotate_key},
-    harness::{Workspace, get_bank, get_config},
+    harness::{OPENING_BALANCE, Workspace, get_bank, get_config},
 };
 
 /// Returns the arguments of `command` for bank `index`, with its key of `role`.
@@ -99,6 +100,37 @@ fn the_runbook_for_a_default_suspends_the_member_and_other_motions_warn_that_the
     pass_motion(&format!("fund {bank} EUR 1.00"));
     pass_motion(&format!("reinstate {bank}"));
     assert_eq!(pay_bank_1(&workspace, 0, "after"), "settled");
+    workspace.run_json(&format!("audit {}", get_config(0)));
+}
+
+#[test]
+fn the_runbook_for_funding_lets_an_agent_without_a_node_fund_a_bank_up_to_its_credit_limit() {
+    let workspace = Workspace::new();
+    let mut devnet = workspace.start_cluster(4);
+    devnet.add_bank(None).unwrap();
+    let agent = get_bank(4);
+    workspace.pass_motion(&format!("register banks/{agent}/member.json"));
+    workspace.pass_motion(&format!("change-limit {agent} EUR 25.00"));
+    let outcomes = ["fund-1", "fund-2", "fund-3"].map(|batch_id| pay_bank_1(&workspace, 4, batch_id));
+    assert_eq!(outcomes, ["settled", "settled", "insufficient_funds"]);
+    workspace.write_file("defund.csv", format!("creditor,currency,amount\n{agent},EUR,5.00\n"));
+    workspace.run_json(&format!(
+        "submit {} defund.csv --batch-id defund-1 --date {}",
+        get_config(1),
+        workspace.date
+    ));
+    assert_eq!([workspace.get_balance(4), workspace.get_balance(1)], [-1500, OPENING_BALANCE + 1500]);
+    // The agent's statement comes from its index, and the other bank's copy from the nodes.
+    for index in [4, 0] {
+        workspace.run_json(&format!(
+            "statement {} --bank {agent} --currency EUR --from {} --to {} --output agent.xml",
+            get_config(index),
+            workspace.date,
+            Date(Date::from_unix_ms(get_unix_ms()).0 + 1)
+        ));
+        let statement: String = workspace.read_file("agent.xml").split_whitespace().collect();
+        assert!(statement.contains(r#"<CdtLine><Incl>false</Incl><AmtCcy="EUR">25.00<"#), "{statement}");
+    }
     workspace.run_json(&format!("audit {}", get_config(0)));
 }
 

@@ -2,6 +2,7 @@
 
 mod archive;
 mod auditor;
+mod balance_proofs;
 mod bank_settings;
 mod ceremony;
 mod clocks;

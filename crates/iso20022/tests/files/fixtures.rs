@@ -74,6 +74,7 @@ pub fn build_header() -> StatementHeader {
         currency: get_euro(),
         exponent: 2,
         opening_balance: 100_000,
+        credit_limit: 0,
         start_ms,
         end_ms: start_ms + DAY_MS,
         is_final: true,

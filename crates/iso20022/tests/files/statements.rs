@@ -82,6 +82,20 @@ fn an_open_period_has_an_interim_balance_and_its_own_id() {
 }
 
 #[test]
+fn only_an_interim_balance_has_a_credit_line() {
+    let write_with_limit = |is_final, credit_limit| {
+        let header = StatementHeader { is_final, credit_limit, ..build_header() };
+        write_statement(Camt053, header, &build_entries()).unwrap()
+    };
+    let limited = write_with_limit(false, 25_000);
+    assert_eq!(select_texts(&limited, "CdtLine/Amt"), ["250.00"]);
+    assert_eq!(select_texts(&limited, "CdtLine/Incl"), ["false"]);
+    assert_ne!(select_texts(&limited, "Stmt/Id"), select_texts(&write_with_limit(false, 0), "Stmt/Id"));
+    assert_eq!(write_with_limit(true, 25_000), write_with_limit(true, 0));
+    assert!([0, u64::MAX].iter().all(|&limit| !write_with_limit(false, limit).contains("CdtLine")));
+}
+
+#[test]
 fn csv_has_a_running_balance_and_no_formula() {
     let text = write_statement(Csv, build_header(), &build_entries()).unwrap();
     let select_column = |name: &str| -> Vec<String> {
