@@ -29,7 +29,7 @@ pub fn run_command(GatewayArguments { config, action }: &GatewayArguments, outpu
     let Some(GatewayAction::Backup { output_directory }) = action else {
         return meridel_gateway::run_gateway(config);
     };
-    let summary = meridel_gateway::create_backup(config, output_directory)?;
+    let summary = meridel_gateway::run_backup(config, output_directory)?;
     output.print_result(&summary, || {
         let (path, payment_count) = (output_directory.display(), summary.pending_payments);
         format!("wrote {} bytes to {path}, with {payment_count} pending payments", summary.bytes)

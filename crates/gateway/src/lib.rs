@@ -58,7 +58,7 @@ use crate::{
     credentials::{Credentials, serve_reloads},
     driver::Driver,
     history_service::HistoryService,
-    journal::{BackupSummary, GatewayLock, Journal},
+    journal::{BackupSummary, GatewayLock, Journal, Staging},
     message::FileParser,
     monitoring::Monitor,
     submitter::Submitter,
@@ -114,11 +114,31 @@ pub fn read_client_config_path(config_path: &Path) -> Result<PathBuf> {
 
 /// Copies the journal into the new directory `output_directory`, also while the gateway runs.
 pub fn create_backup(config_path: &Path, output_directory: &Path) -> Result<BackupSummary> {
+    let (path, staging) = (locate_journal(config_path)?, Staging::create(output_directory)?);
+    Journal::create_backup(&path, staging.get_state_path(), output_directory)
+}
+
+/// Like [`create_backup`], for a program. SIGINT and SIGTERM remove the partial copy.
+pub fn run_backup(config_path: &Path, output_directory: &Path) -> Result<BackupSummary> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(async {
+        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (path, staging) = (locate_journal(config_path)?, Staging::create(output_directory)?);
+        let (state, output_directory) = (staging.get_state_path(), output_directory.to_owned());
+        tokio::select! {
+            result = tokio::task::spawn_blocking(move || Journal::create_backup(&path, state, &output_directory)) => return result?,
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        anyhow::bail!("the backup was interrupted by a signal")
+    });
+    runtime.shutdown_background();
+    result
+}
+
+fn locate_journal(config_path: &Path) -> Result<PathBuf> {
     let client_config = ClientConfig::read(&read_client_config_path(config_path)?)?;
-    Journal::create_backup(
-        &Journal::locate(&*client_config.load_verifier()?, client_config.bank)?,
-        output_directory,
-    )
+    Journal::locate(&*client_config.load_verifier()?, client_config.bank)
 }
 
 fn run_runtime(config_path: &Path) -> Result<()> {

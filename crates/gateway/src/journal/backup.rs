@@ -3,7 +3,7 @@
 use std::{
     cell::RefCell,
     fs::{self, File},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::UNIX_EPOCH,
 };
@@ -26,6 +26,8 @@ use super::{
 
 /// An empty file beside the journal, whose modification time is that of the last backup.
 const MARKER_EXTENSION: &str = "backup-time";
+const STAGING_PREFIX: &str = ".meridel-backup-";
+const STAGING_LOCK_NAME: &str = "lock";
 
 #[derive(Serialize)]
 pub struct BackupSummary {
@@ -43,16 +45,61 @@ pub(crate) fn measure_journal_bytes(journal_path: &Path) -> u64 {
     Files::new(journal_path).measure_bytes()
 }
 
-impl Journal {
-    /// `output_directory` appears only once the copy is verified and durable.
-    pub(crate) fn create_backup(path: &Path, output_directory: &Path) -> Result<BackupSummary> {
+/// The directory in which a backup is written until it is complete.
+pub(crate) struct Staging {
+    path: PathBuf,
+    /// Shows later backups that this one is still running.
+    _lock: File,
+}
+
+impl Staging {
+    /// Also removes the directories of backups that were killed.
+    pub fn create(output_directory: &Path) -> Result<Self> {
         ensure!(!output_directory.exists(), "{} exists; name a new directory", output_directory.display());
+        let output_path = std::path::absolute(output_directory)?;
+        let parent = output_path.parent().context("the output directory has no parent")?;
+        let create = || {
+            for entry in fs::read_dir(parent)?.flatten() {
+                let open_lock = || File::options().write(true).open(entry.path().join(STAGING_LOCK_NAME));
+                if entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX)
+                    && open_lock().is_ok_and(|lock| lock.try_lock().is_ok())
+                {
+                    let _ = fs::remove_dir_all(entry.path());
+                }
+            }
+            let directory = tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(parent)?;
+            let lock = tempfile::NamedTempFile::new_in(directory.path())?;
+            lock.as_file().lock()?;
+            let lock = lock.persist(directory.path().join(STAGING_LOCK_NAME))?;
+            anyhow::Ok(Self { path: directory.keep(), _lock: lock })
+        };
+        create().with_context(|| format!("cannot write to {}", parent.display()))
+    }
+
+    /// Returns the directory that becomes the backup.
+    pub fn get_state_path(&self) -> PathBuf {
+        self.path.join("state")
+    }
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        // A copy that is still running can create no further file once its directory is renamed.
+        let _ = fs::rename(self.get_state_path(), self.path.join("interrupted"));
+        let _ = fs::remove_dir_all(&self.path);
+    }
+}
+
+impl Journal {
+    /// `state` is from [`Staging`]. It becomes `output_directory` once the copy is verified and durable.
+    pub(crate) fn create_backup(
+        path: &Path,
+        state: PathBuf,
+        output_directory: &Path,
+    ) -> Result<BackupSummary> {
         ensure!(path.exists(), "there is no journal {}", path.display());
         let output_path = std::path::absolute(output_directory)?;
         let parent = output_path.parent().context("the output directory has no parent")?;
-        let staging = tempfile::Builder::new().prefix(".meridel-backup-").tempdir_in(parent);
-        let staging = staging.with_context(|| format!("cannot write to {}", parent.display()))?;
-        let state = staging.path().join("state");
         let chain_directory = path.parent().context("the journal has no directory")?;
         let copy_directory = state.join(chain_directory.file_name().unwrap_or_default());
         meridel_keystore::create_private_directory(&copy_directory)?;

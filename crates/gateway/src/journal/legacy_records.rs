@@ -155,3 +155,11 @@ pub(super) fn move_records(connection: &Connection, store: &mut Store) -> Result
         "PRAGMA secure_delete = OFF; DROP TABLE records; DROP TABLE blobs; PRAGMA secure_delete = ON",
     )?)
 }
+
+#[cfg(test)]
+pub(super) fn create_tables(connection: &Connection) {
+    let schema = "CREATE TABLE records (key BLOB PRIMARY KEY, body BLOB NOT NULL) STRICT, WITHOUT ROWID;
+        CREATE TABLE blobs (id INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;";
+    connection.execute_batch(schema).unwrap();
+    Row { key: Vec::new(), value: Value::Empty, next_key: Vec::new() }.write(connection).unwrap();
+}

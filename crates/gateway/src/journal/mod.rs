@@ -46,7 +46,7 @@ use tokio::sync::{Mutex, watch};
 
 pub(crate) use self::{
     admission::{Admission, AdmissionTerms},
-    backup::{find_backup_time_s, measure_journal_bytes},
+    backup::{Staging, find_backup_time_s, measure_journal_bytes},
     cancellations::MissingRecord,
     checks::{Attempt, Delay, Verdict},
     listing::{PageCursor, PaymentKind},

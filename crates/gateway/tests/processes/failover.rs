@@ -3,6 +3,7 @@
 use std::{
     fs,
     path::PathBuf,
+    process::Command,
     sync::atomic::{AtomicBool, AtomicU64, Ordering},
     thread,
 };
@@ -143,6 +144,36 @@ fn backup_under_load_is_whole_and_damage_fails_it() {
             .is_err_and(|error| format!("{error:#}").contains("damaged"))
     );
     assert!(!damaged_path.exists());
+}
+
+#[apply(register_test!)]
+fn backup_leaves_no_file_after_a_signal_or_once_the_next_one_follows_a_kill() {
+    let cluster = Cluster::create();
+    let config_path = cluster.start_gateway(0).get_config_path();
+    let volume = tempfile::tempdir().unwrap();
+    let list_names =
+        || Vec::from_iter(fs::read_dir(volume.path()).unwrap().map(|entry| entry.unwrap().file_name()));
+    // A backup waits for this lock once it has its directory.
+    let counter = fs::File::open(cluster.get_journal_path(0).with_extension("sqlite-commits")).unwrap();
+    counter.lock().unwrap();
+    for (signal, expected_count) in [("-TERM", 0), ("-KILL", 1)] {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        let mut process =
+            command.arg("backup").args([&config_path, &volume.path().join("first")]).spawn().unwrap();
+        wait_until(|| list_names().iter().any(|name| volume.path().join(name).join("state").exists()));
+        assert!(
+            Command::new("sh")
+                .args(["-c", &format!("kill {signal} {}", process.id())])
+                .status()
+                .unwrap()
+                .success()
+        );
+        assert!(!process.wait().unwrap().success());
+        assert_eq!(list_names().len(), expected_count, "{signal}");
+    }
+    counter.unlock().unwrap();
+    create_backup(&config_path, &volume.path().join("second")).unwrap();
+    assert_eq!(list_names(), ["second"]);
 }
 
 /// Returns the motion that makes the new file `payment-2.key` the bank's payment key.

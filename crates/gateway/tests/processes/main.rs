@@ -46,6 +46,7 @@ fn main() -> anyhow::Result<ExitCode> {
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["node", "--config", path] => meridel_node::run_node(path.as_ref(), None)?,
         ["gateway", "--config", path] => meridel_gateway::run_gateway(path.as_ref())?,
+        ["backup", config, output] => _ = meridel_gateway::run_backup(config.as_ref(), output.as_ref())?,
         _ => return Ok(libtest_mimic::run(&Arguments::from_args(), registry::list_trials()).exit_code()),
     }
     Ok(ExitCode::SUCCESS)

@@ -4,6 +4,8 @@ mod checkpoints;
 mod commit_counter;
 mod opening;
 mod syncer;
+#[cfg(test)]
+mod tests;
 mod worker;
 
 use std::{
@@ -138,25 +140,4 @@ fn describe_failure(path: &Path, error: anyhow::Error) -> anyhow::Error {
         || matches!(io_kind, Some(PermissionDenied | QuotaExceeded | ReadOnlyFilesystem | StorageFull));
     let advice = if may_be_intact { String::new() } else { format!(" ({RECOVERY_STEP})") };
     error.context(format!("cannot use the journal {}{advice}", path.display()))
-}
-
-#[cfg(test)]
-mod tests {
-    use rusqlite::ffi;
-
-    use super::*;
-
-    #[test]
-    fn full_disk_gets_no_advice_to_discard_the_journal() {
-        let build_error =
-            |code| anyhow::Error::from(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None));
-        for (error, expected) in [
-            (build_error(ffi::SQLITE_FULL), false),
-            (anyhow::Error::from(std::io::Error::from(std::io::ErrorKind::StorageFull)), false),
-            (build_error(ffi::SQLITE_CORRUPT), true),
-        ] {
-            let message = describe_failure(Path::new("journal"), error.context("cannot write")).to_string();
-            assert_eq!(message.contains(RECOVERY_STEP), expected, "{message}");
-        }
-    }
 }

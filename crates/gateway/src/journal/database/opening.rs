@@ -20,7 +20,7 @@ pub const DAMAGE_SETTINGS: &str = "PRAGMA secure_delete = ON; PRAGMA cell_size_c
 /// The gateway starts its own checkpoints at half of `wal_autocheckpoint`. A backup delays both, and
 /// `journal_size_limit` then returns the space.
 const LOG_SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
-    PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 65536; PRAGMA journal_size_limit = 167772160;";
+    PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 49152; PRAGMA journal_size_limit = 117440512;";
 /// A database with this many free pages, as after a conversion, is rewritten if they are most of it.
 const MIN_VACUUM_PAGE_COUNT: i64 = 16_384;
 

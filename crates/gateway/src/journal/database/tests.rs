@@ -1,0 +1,201 @@
+use std::{collections::BTreeMap, fs, os::unix::fs::FileExt, time::Instant};
+
+use meridel_types::{Hash, encode};
+use rusqlite::{Connection, ffi};
+use tokio::task::JoinSet;
+
+use super::*;
+use crate::journal::{keys::Table, legacy_records, records::Encoded};
+
+const SMALL_LIMITS: Limits = Limits {
+    memtable_bytes: 20_000,
+    small_memtable_bytes: 1000,
+    min_value_file_bytes: 1000,
+    min_tombstone_count: 20,
+};
+
+fn open_database(path: &Path, lock: Option<&GatewayLock>) -> (Database, DatabaseExit) {
+    Database::open(path, 5, lock, SMALL_LIMITS, |_, _| Ok(())).unwrap()
+}
+
+async fn close_database((database, exit): (Database, DatabaseExit)) {
+    drop(database);
+    exit.await.unwrap().unwrap();
+}
+
+/// Adds a record under the next number, and returns that. It fails if the record before it is missing.
+fn append_record(records: Records) -> Result<u64> {
+    let build_key = |number: u64| Table::Settlements.build_key(&[&Hash::digest_value("key", &number).0]);
+    let number = records.find_value(&Table::NextSequence.build_key(&[]))?.unwrap_or(0u64);
+    anyhow::ensure!(number == 0 || records.find_value(&build_key(number / 2))? == Some([number / 2; 8]));
+    records.put_value(&build_key(number), &[number; 8])?;
+    records.put_value(&Table::NextSequence.build_key(&[]), &(number + 1)).map(|()| number)
+}
+
+fn count_runs(directory: &Path) -> usize {
+    let names = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name());
+    names.filter(|name| name.to_str().unwrap().contains("-run-")).count()
+}
+
+#[test]
+fn full_disk_gets_no_advice_to_discard_the_journal() {
+    let build_error = |code| anyhow::Error::from(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None));
+    for (error, expected) in [
+        (build_error(ffi::SQLITE_FULL), false),
+        (anyhow::Error::from(std::io::Error::from(std::io::ErrorKind::StorageFull)), false),
+        (build_error(ffi::SQLITE_CORRUPT), true),
+    ] {
+        let message = describe_failure(Path::new("journal"), error.context("cannot write")).to_string();
+        assert_eq!(message.contains(RECOVERY_STEP), expected, "{message}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn command_gets_its_turn_beside_a_gateway_that_is_never_idle() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal.sqlite");
+    let lock = GatewayLock::acquire(&path).unwrap();
+    let ((gateway, exit), (stop_sender, stop)) =
+        (open_database(&path, Some(&lock)), tokio::sync::watch::channel(false));
+    let (order_sender, order) = mpsc::channel();
+    let start_sender = |_| {
+        let (gateway, stop, order_sender) = (gateway.clone(), stop.clone(), order_sender.clone());
+        async move {
+            while !*stop.borrow() {
+                let order_sender = order_sender.clone();
+                gateway
+                    .run_with_callback(append_record, move |number| order_sender.send(number).unwrap())
+                    .await
+                    .unwrap();
+            }
+        }
+    };
+    let (senders, mut numbers) = (JoinSet::from_iter((0..64).map(start_sender)), Vec::new());
+    for _ in 0..3 {
+        let command = open_database(&path, None);
+        numbers.push(command.0.run_operation(append_record).await.unwrap());
+        close_database(command).await;
+    }
+    stop_sender.send_replace(true);
+    senders.join_all().await;
+    close_database((gateway, exit)).await;
+    let own_numbers = Vec::from_iter(order.try_iter());
+    assert!(own_numbers.is_sorted(), "the callbacks ran out of order");
+    numbers.extend(own_numbers);
+    numbers.sort_unstable();
+    assert!(numbers.iter().copied().eq(0..numbers.len() as u64));
+    assert_eq!(
+        open_database(&path, Some(&lock)).0.run_operation(append_record).await.unwrap(),
+        numbers.len() as u64
+    );
+}
+
+#[tokio::test]
+async fn commands_without_a_gateway_bound_the_log_and_the_number_of_runs() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal.sqlite");
+    for _ in 0..27 {
+        let command = open_database(&path, None);
+        command
+            .0
+            .run_operation(|records| (0..20).try_for_each(|_| append_record(records).map(drop)))
+            .await
+            .unwrap();
+        close_database(command).await;
+    }
+    let query = "SELECT sum(length(block)) FROM log";
+    let log_bytes: i64 = Connection::open(&path).unwrap().query_row(query, [], |row| row.get(0)).unwrap();
+    assert!(log_bytes < 1000 && count_runs(directory.path()) == 1, "{log_bytes} bytes");
+}
+
+#[tokio::test]
+async fn failed_operation_completes_nothing_of_its_group() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, start) = (directory.path().join("journal.sqlite"), Instant::now());
+    let (database, exit) = open_database(&path, None);
+    database.run_operation(append_record).await.unwrap();
+    let fail = |records: Records| {
+        (0..1000)
+            .try_for_each(|_| append_record(records).map(drop))
+            .and(Err::<(), _>(anyhow::anyhow!("test")))
+    };
+    assert!(database.run_operation(fail).await.is_err() && exit.await.unwrap().is_err());
+    assert_eq!(open_database(&path, None).0.run_operation(append_record).await.unwrap(), 1);
+    assert!(start.elapsed() < LOCK_TIMEOUT, "the failed database has kept a lock");
+}
+
+type Map = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Writes a journal of version 4, and returns its records.
+fn create_legacy_journal(path: &Path) -> Map {
+    let connection = Connection::open(path).unwrap();
+    connection.execute_batch("PRAGMA page_size = 512; PRAGMA user_version = 4; BEGIN").unwrap();
+    legacy_records::create_tables(&connection);
+    legacy_records::put_value(&connection, &Table::CommitCount.build_key(&[]), &encode(&7u64)).unwrap();
+    let build_record = |number: u8| {
+        let random = Hash::digest_value("record", &number).0;
+        (
+            [Table::Finished, Table::Settlements][usize::from(number % 2)].build_key(&[&random[..20]]),
+            random[..usize::from(number % 32)].to_vec(),
+        )
+    };
+    let records = Map::from_iter((0..60).map(build_record));
+    records.iter().for_each(|(key, value)| legacy_records::put_value(&connection, key, value).unwrap());
+    connection.execute_batch("COMMIT").unwrap();
+    CommitCounter::open(path).unwrap().write_count(7).unwrap();
+    records
+}
+
+/// Converts the journal up to its commit, and returns the records that it would have.
+fn try_conversion(path: &Path) -> Option<Map> {
+    let mut converted = None;
+    let read_records = |records: Records, _| {
+        let mut map = Map::new();
+        for table in 1..=u8::MAX {
+            map.extend(
+                records
+                    .list_prefix::<Encoded>(&[table])?
+                    .into_iter()
+                    .map(|(key, value)| (key, encode(&value))),
+            );
+        }
+        converted = Some(map);
+        Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
+    };
+    assert!(Database::open(path, 5, None, SMALL_LIMITS, read_records).is_err());
+    converted
+}
+
+#[tokio::test]
+async fn failed_conversion_leaves_the_old_journal_and_no_other_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal.sqlite");
+    let expected = create_legacy_journal(&path);
+    // A process that is killed leaves its run.
+    fs::write(directory.path().join("journal.sqlite-run-0000000000000001"), "partial").unwrap();
+    for _ in 0..2 {
+        assert_eq!(try_conversion(&path).as_ref(), Some(&expected));
+        assert_eq!(count_runs(directory.path()), 0);
+    }
+    close_database(open_database(&path, None)).await;
+    assert!(!legacy_records::exists(&Connection::open(&path).unwrap()).unwrap());
+    assert_eq!((try_conversion(&path), count_runs(directory.path())), (Some(expected), 1));
+}
+
+#[test]
+fn a_flipped_bit_in_an_old_journal_fails_its_conversion_or_changes_no_record() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal.sqlite");
+    let (expected, original) = (create_legacy_journal(&path), fs::read(&path).unwrap());
+    let (offsets, mut error_count) = ((0..original.len()).step_by(23), 0);
+    for offset in offsets.clone() {
+        fs::write(&path, &original).unwrap();
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&[original[offset] ^ 1 << (offset % 8)], offset as u64).unwrap();
+        match try_conversion(&path) {
+            Some(converted) => assert_eq!(converted, expected, "offset {offset}"),
+            None => error_count += 1,
+        }
+    }
+    assert!(error_count > offsets.len() / 5, "{error_count} errors");
+}
