@@ -23,7 +23,7 @@ const MAX_CHUNK_LENGTH: usize = 64;
 const MAX_CHUNK_COUNT: usize = 8;
 /// Waking a thread of the pool costs more than checking fewer signatures.
 const MIN_POOLED_BATCH_COUNT: usize = 8;
-/// After a short chunk of batches, the next one collects commands for this long. Each chunk wakes two threads.
+/// Chunks of batches that are not full are at least this far apart, because each wakes two threads.
 const MIN_CHUNK_INTERVAL_US: u64 = 250;
 
 type Chunk = Vec<Command>;
@@ -77,28 +77,26 @@ async fn verify_commands(
     mut clock: Clock,
     open_chunks: mpsc::Sender<oneshot::Receiver<Chunk>>,
 ) {
+    let mut next_chunk_us = 0;
     while let Ok(permit) = open_chunks.reserve().await {
         let mut chunk = Vec::new();
         if commands.recv_many(&mut chunk, MAX_CHUNK_LENGTH).await == 0 {
             return;
         }
+        if chunk.len() < MAX_CHUNK_LENGTH && list_batches(&chunk).next().is_some() {
+            let Ok(()) = clock.sleep_until(next_chunk_us).await else { return };
+            let free_count = MAX_CHUNK_LENGTH - chunk.len();
+            chunk.extend(std::iter::from_fn(|| commands.try_recv().ok()).take(free_count));
+            next_chunk_us = clock.get_monotonic_us() + MIN_CHUNK_INTERVAL_US;
+        }
         let (preverifier, (sender, receiver)) = (preverifier.borrow().clone(), oneshot::channel());
         permit.send(receiver);
-        let (batch_count, start_us) = (list_batches(&chunk).count(), clock.get_monotonic_us());
-        let is_pooled = preverifier.is_some() && batch_count >= MIN_POOLED_BATCH_COUNT;
-        let is_short = batch_count > 0 && chunk.len() < MAX_CHUNK_LENGTH;
+        let is_pooled = preverifier.is_some() && list_batches(&chunk).count() >= MIN_POOLED_BATCH_COUNT;
         let verify_chunk = move || {
             preverifier.inspect(|preverifier| _ = preverifier.verify_batches(list_batches(&chunk)));
             _ = sender.send(chunk);
         };
-        if is_pooled {
-            pool.submit_job(verify_chunk)
-        } else {
-            verify_chunk()
-        }
-        if is_short && clock.sleep_until(start_us + MIN_CHUNK_INTERVAL_US).await.is_err() {
-            return;
-        }
+        if is_pooled { pool.submit_job(verify_chunk) } else { verify_chunk() }
     }
 }
 

@@ -37,9 +37,6 @@ const COMMANDS_PER_TURN: usize = 256;
 /// In a larger consortium, most keys are too rarely used to justify a table in advance.
 const MAX_PRECOMPUTED_MEMBERS: usize = 64;
 
-/// Under load, a turn starts at most this often. A turn has a fixed cost, and so has each wake-up.
-const MIN_TURN_INTERVAL_US: u64 = 250;
-
 pub(crate) struct StageThreads {
     pub stream: RuntimeThread,
     pub network: RuntimeThread,
@@ -104,9 +101,7 @@ impl Driver {
     }
 
     fn run_turn(&mut self, context: &mut Context<'_>) -> Result<()> {
-        let start_us = self.parts.clock.get_monotonic_us();
-        let is_loaded = self.move_network(start_us);
-        self.parts.replica.set_loaded(is_loaded);
+        self.adapt_to_load();
         self.parts.network.poll_events(context, &mut self.events)?;
         let now = self.parts.clock.get_now();
         self.handle_syncs(context, now)?;
@@ -132,20 +127,13 @@ impl Driver {
         }
         self.parts.network.flush_queues();
         self.parts.clients.send_responses(std::mem::take(&mut self.responses));
-        if is_loaded {
-            // This thread has no socket now, and the other threads' queues collect its input.
-            let resume_us = self.deadline_us.min(start_us + MIN_TURN_INTERVAL_US);
-            std::thread::sleep(Duration::from_micros(
-                resume_us.saturating_sub(self.parts.clock.get_monotonic_us()),
-            ));
-        }
         Ok(self.parts.clock.schedule_wake(context, self.deadline_us)?)
     }
 
-    /// Gives the network the thread that suits the load. Returns true under load, if it has its own thread.
-    fn move_network(&mut self, now_us: u64) -> bool {
-        let Some(threads) = &self.parts.threads else { return false };
-        let is_loaded = self.load.update_load(now_us, || {
+    /// Under load, the peers' sockets and all lane data go to other threads.
+    fn adapt_to_load(&mut self) {
+        let Some(threads) = &self.parts.threads else { return };
+        let is_loaded = self.load.update_load(self.parts.clock.get_monotonic_us(), || {
             let counters = self.parts.network.get_counters();
             Usage { cpu_us: read_thread_cpu_us(), peer_bytes: counters.bytes_sent + counters.bytes_received }
         });
@@ -154,7 +142,7 @@ impl Driver {
         } else {
             self.parts.network.move_inline();
         }
-        is_loaded
+        self.parts.replica.set_loaded(is_loaded);
     }
 
     fn handle_syncs(&mut self, context: &mut Context<'_>, now: Now) -> Result<(), FatalError> {
