@@ -20,6 +20,7 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
             Relayed::Certificate(_) => None,
         },
         Message::Vote(_)
+        | Message::CutPreview(_)
         | Message::Certificate(_)
         | Message::Complaint { .. }
         | Message::Timeout(_)

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use meridel_replica::{
-    Cut, Interceptor, LaneData, LaneRange, Message, Now, Progress, Proposal, PullRequest, Relayed, Routed,
-    SizeClass, SnapshotRequest, StagedProposal, StagingMessage, Status, SyncResponse, Work,
+    Cut, CutPreview, Interceptor, LaneData, LaneRange, Message, Now, Progress, Proposal, PullRequest,
+    Relayed, Routed, SizeClass, SnapshotRequest, StagedProposal, StagingMessage, Status, SyncResponse, Work,
 };
 use meridel_types::{
     AggregateSignature, Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate,
@@ -292,6 +292,13 @@ impl ExtremeValues {
             Message::Fragment(fragment) => Arc::make_mut(fragment).offset = self.context.random.random(),
             Message::Site(site) => *site = self.context.peers.first().copied(),
             Message::Cut(cut) => self.mutate_cut(Arc::make_mut(cut)),
+            Message::CutPreview(preview) => {
+                let CutPreview { parent_height, time_ms, ranges, .. } = Arc::make_mut(preview);
+                match self.context.random.random() {
+                    true => self.mutate_fields(&mut [parent_height, time_ms]),
+                    false => self.mutate_sequence(ranges, Self::mutate_range),
+                }
+            }
             Message::Status(status) => self.mutate_status(status),
             Message::LaneData(data) => self.mutate_lane_data(Arc::make_mut(data)),
             Message::Acknowledgments(acknowledgments) => {

@@ -65,6 +65,7 @@ const REQUIRED_COUNTERS: &[&str] = &[
     "overdue_broadcasts",
     "overload_refusals",
     "peers_muted",
+    "previewed_blocks",
     "proposed_closing_descendants",
     "range_pulls",
     "recoveries_across_boundary",

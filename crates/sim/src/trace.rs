@@ -129,6 +129,9 @@ pub fn describe_message(message: &Message) -> String {
             join(&cut.ranges, describe_range),
             join(&cut.proposal.payload.items, describe_item)
         ),
+        Message::CutPreview(preview) => {
+            format!("CutPreview {} {}", preview.parent_height, join(&preview.ranges, describe_range))
+        }
         Message::LaneData(data) => format!(
             "LaneData {:?} {}+{} prefix={:?}",
             data.class,

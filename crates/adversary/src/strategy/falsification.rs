@@ -27,6 +27,7 @@ impl FalseValue {
 fn list_ranges(message: &mut Message) -> Vec<&mut LaneRange> {
     match message {
         Message::Cut(cut) => Arc::make_mut(cut).ranges.iter_mut().collect(),
+        Message::CutPreview(preview) => Arc::make_mut(preview).ranges.iter_mut().collect(),
         Message::Acknowledgments(acknowledgments) => {
             Arc::make_mut(acknowledgments).ranges.iter_mut().collect()
         }

@@ -429,7 +429,7 @@ impl MessageKind {
             Message::HandoverGrant { .. } => Self::HandoverGrant,
             Message::Fragment(_) => Self::Fragment,
             Message::Site(_) => Self::Site,
-            Message::Cut(_) => Self::Cut,
+            Message::Cut(_) | Message::CutPreview(_) => Self::Cut,
             Message::Status(_) => Self::Status,
             Message::LaneData(_) => Self::LaneData,
             Message::Acknowledgments(_) => Self::Acknowledgments,

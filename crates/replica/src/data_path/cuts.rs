@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use meridel_consensus::{BlockRef, VerifiedJustification};
 use meridel_ledger::ExecutedBlock;
-use meridel_types::{BankId, Header, Item, SignedBatch};
+use meridel_types::{BankId, Header, Item, Payload, SignedBatch};
 
 use crate::{
-    Channel, Cut, Fallible, Message, Proposal, PullRequest, PullResponse, Replica, Store,
+    Channel, Cut, CutPreview, Fallible, Message, Proposal, PullRequest, PullResponse, Replica, Store,
     data_path::{
         carrier::SkipCause,
         inline_work::compute_debtor_key,
@@ -23,6 +23,8 @@ use crate::{
     replica::Disposition,
 };
 
+/// The ranges and the inline work of one cut.
+const MAX_RANGE_BYTES: usize = MAX_BLOCK_BYTES - MAX_BLOCK_BYTES / 8;
 /// A member without a vote gets whole blocks from one voter, which changes after this many.
 const BLOCKS_PER_FEEDER: u64 = 1024;
 /// A member without a vote gets no block beyond this many above the commit that it has last reported.
@@ -53,8 +55,7 @@ impl<S: Store> Replica<S> {
         let Ok(justification) = self.adopt_justification(sender, proposal)? else {
             return Ok(Disposition::Done);
         };
-        let free_bytes =
-            MAX_BLOCK_BYTES.saturating_sub(proposal.payload.compute_encoded_length() + MAX_BLOCK_BYTES / 8);
+        let free_bytes = MAX_RANGE_BYTES.saturating_sub(proposal.payload.compute_encoded_length());
         if !self.lanes.are_ranges_bounded(&cut.ranges, free_bytes as u64)
             || !self.has_leader_signature(proposal)
         {
@@ -63,6 +64,7 @@ impl<S: Store> Replica<S> {
         }
         self.record_leader_statement(proposal);
         self.lanes.record_cut(&cut.ranges);
+        self.previews.drop_waiting();
         if justification.is_some() {
             self.record_first_cut(header.view);
         }
@@ -78,14 +80,16 @@ impl<S: Store> Replica<S> {
         self.can_attach_header(&cut.proposal.header, cut.ranges.is_empty() && cut.proposal.payload.is_empty())
     }
 
-    /// Returns false if no complete cut can execute yet.
+    /// Returns false if neither a complete cut nor a preview can execute yet.
     pub(crate) fn rebuild_next_block(&mut self) -> Fallible<bool> {
         let queued_parent = self.executor.find_extensible_header().map(BlockRef::from_header);
         let found = self.pulls.find_complete_cut(&self.lanes, |cut| match &queued_parent {
             Some(parent) => get_parent_key(&cut.proposal.header) == get_block_key(parent),
             None => !self.executor.is_busy() && self.can_attach_cut(cut),
         });
-        let Some((key, cut, justification, contents)) = found else { return Ok(false) };
+        let Some((key, cut, justification, contents)) = found else {
+            return self.execute_preview(queued_parent);
+        };
         self.latency.record_event(key, BlockEvent::Complete, self.now.monotonic_us);
         let Proposal { header, payload: inline, .. } = &cut.proposal;
         let parent = queued_parent.or_else(|| Some(*self.chain.find_state(get_parent_key(header))?.0));
@@ -93,8 +97,41 @@ impl<S: Store> Replica<S> {
             self.reject_block(self.epoch.find_leader(header.view), header);
             return Ok(true);
         }
+        if let Some(block) = self.previews.take_block(&cut).filter(|_| queued_parent.is_none()) {
+            self.count_event("previewed_blocks");
+            return self.finish_cut(key, &cut, justification, contents, block).map(|()| true);
+        }
         let input = BlockInput { time_ms: header.ledger.time_ms, inline: inline.clone(), contents };
         self.start_execution(get_parent_key(header), JobPurpose::Cut { key, cut, justification }, input)
+    }
+
+    pub(crate) fn handle_preview(&mut self, sender: BankId, preview: &Arc<CutPreview>) {
+        let is_current =
+            (preview.epoch, preview.view) == (self.epoch.membership.get_epoch(), self.view.number);
+        if is_current
+            && sender == self.view.leader
+            && self.lanes.are_ranges_bounded(&preview.ranges, MAX_RANGE_BYTES as u64)
+        {
+            self.previews.insert_preview(preview);
+        }
+    }
+
+    /// Returns false unless a preview waits, and its parent and all its ranges are here. Nothing is pulled for it.
+    fn execute_preview(&mut self, queued_parent: Option<BlockRef>) -> Fallible<bool> {
+        let Some(preview) = self.previews.get_waiting().cloned() else { return Ok(false) };
+        let (parent_key, CutPreview { parent_hash, ranges, time_ms, .. }) =
+            (preview.get_parent_key(), &*preview);
+        let has_parent = match queued_parent {
+            Some(parent) => get_block_key(&parent) == parent_key,
+            None => !self.executor.is_busy() && self.chain.find_state(parent_key).is_some(),
+        };
+        if !has_parent || !ranges.iter().all(|range| self.lanes.has_range(range, parent_hash)) {
+            return Ok(false);
+        }
+        let contents = ranges.iter().filter_map(|range| self.lanes.find_range(range, parent_hash)).collect();
+        let input = BlockInput { time_ms: *time_ms, inline: Payload::default(), contents };
+        self.previews.record_start();
+        self.start_execution(parent_key, JobPurpose::Preview(preview), input)
     }
 
     /// Runs the checks that precede assembly.

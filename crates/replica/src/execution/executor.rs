@@ -12,7 +12,7 @@ use meridel_types::Header;
 
 use super::job::{AssembledBlock, BlockInput, ExecutionJob, ExecutionResult, JobState};
 use crate::{
-    Cut, StoreError,
+    Cut, CutPreview, StoreError,
     ordering::chain::{BlockKey, Chain, compute_block_key},
 };
 
@@ -32,6 +32,7 @@ pub(crate) struct ProposalSlot {
 pub(crate) enum JobPurpose {
     OwnBlock { slot: ProposalSlot, started_us: u64 },
     Cut { key: BlockKey, cut: Arc<Cut>, justification: Option<VerifiedJustification> },
+    Preview(Arc<CutPreview>),
 }
 
 /// The replica at the arrival of a result.
@@ -83,7 +84,7 @@ impl Executor {
     pub fn find_extensible_header(&self) -> Option<&Header> {
         match self.jobs.back().filter(|job| job.has_valid_inputs && self.jobs.len() < MAX_JOB_COUNT)? {
             QueuedJob { purpose: JobPurpose::Cut { cut, .. }, .. } => Some(&cut.proposal.header),
-            QueuedJob { purpose: JobPurpose::OwnBlock { .. }, .. } => None,
+            QueuedJob { purpose: JobPurpose::OwnBlock { .. } | JobPurpose::Preview(_), .. } => None,
         }
     }
 
@@ -137,6 +138,7 @@ impl Executor {
         let is_needed = match &purpose {
             JobPurpose::OwnBlock { slot, .. } => context.slot == Some(*slot),
             JobPurpose::Cut { .. } => context.is_cut_pending,
+            JobPurpose::Preview(_) => true,
         };
         // A block's hash covers its epoch, so no parent outlasts a boundary or a reset of time.
         let has_parent = context.chain.find_state(parent_key).is_some();

@@ -18,6 +18,13 @@ pub(crate) struct BlockInput {
     pub contents: Vec<RangeContent>,
 }
 
+impl BlockInput {
+    /// Returns the size of the ranges.
+    pub fn count_bytes(&self) -> u64 {
+        self.contents.iter().map(|content| content.range.length).sum()
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct AssembledBlock {
     pub payload: Payload,
@@ -50,11 +57,6 @@ pub struct ExecutionResult {
 }
 
 impl ExecutionJob {
-    /// Returns the size of the ranges.
-    pub(crate) fn count_bytes(&self) -> u64 {
-        self.input.contents.iter().map(|content| content.range.length).sum()
-    }
-
     /// `table` must read the store of the replica that has issued the job. That replica may go on meanwhile.
     /// Its earlier jobs must have run.
     pub fn run(self, table: &impl TableReader) -> ExecutionResult {

@@ -2,6 +2,7 @@
 
 mod executor;
 mod job;
+mod previews;
 mod routing;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ pub(crate) use job::{AssembledBlock, BlockInput};
 pub use job::{ExecutionJob, ExecutionResult};
 use meridel_ledger::{BatchIndex, ExecutedBlock, Execution, Ledger};
 use meridel_types::{Entry, Item, LedgerCommitment};
+pub(crate) use previews::Previews;
 
 use crate::{
     BranchIndex, DuplicateTable, Fallible, FatalError, Proposal, TableReader,

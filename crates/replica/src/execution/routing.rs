@@ -18,7 +18,7 @@ impl<S: Store> Replica<S> {
             return Ok(false);
         };
         let min_bytes = self.config.settings.min_execution_job_bytes;
-        if !is_queued && min_bytes.is_none_or(|min_bytes| job.count_bytes() < min_bytes) {
+        if !is_queued && min_bytes.is_none_or(|min_bytes| job.input.count_bytes() < min_bytes) {
             let result = job.run(&self.store);
             return self.finish_execution(result);
         }
@@ -48,6 +48,11 @@ impl<S: Store> Replica<S> {
             }
             Some(JobOutcome::Current(JobPurpose::Cut { key, cut, justification }, input, block)) => {
                 self.finish_cut(key, &cut, justification, input.contents, *block).map(|()| true)
+            }
+            Some(JobOutcome::Current(JobPurpose::Preview(preview), input, block)) => {
+                self.previews.insert_block(preview, block);
+                self.release_memory(input.count_bytes() as usize, input);
+                Ok(true)
             }
             Some(JobOutcome::Stale(purpose)) => {
                 self.count_event("stale_execution_jobs");

@@ -71,6 +71,17 @@ pub struct Cut {
     pub credit_bytes: u32,
 }
 
+/// The input of the leader's next cut, which has no inline items. The leader sends it before it executes the block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CutPreview {
+    pub epoch: u64,
+    pub view: u64,
+    pub parent_height: u64,
+    pub parent_hash: Hash,
+    pub time_ms: u64,
+    pub ranges: Vec<LaneRange>,
+}
+
 /// The verified ranges that the sender holds, for the leader.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgments {

@@ -372,6 +372,7 @@ pub enum Message {
     },
     Staging(Box<StagingMessage>),
     StagedProposal(Arc<StagedProposal>),
+    CutPreview(Arc<CutPreview>),
 }
 
 impl From<StagingMessage> for Message {

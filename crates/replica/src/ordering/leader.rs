@@ -7,7 +7,8 @@ use meridel_ledger::Unorderable;
 use meridel_types::{Header, Item, Payload};
 
 use crate::{
-    Cut, Fallible, Justification, Message, Proposal, Replica, SizeClass, Store, VoteRouting, Work,
+    Cut, CutPreview, Fallible, Justification, Message, Proposal, Replica, SizeClass, Store, VoteRouting,
+    Work,
     data_path::{
         lanes::{CutLimits, RangeContent, Skip},
         staging::omit_staged_batches,
@@ -21,6 +22,8 @@ use crate::{
 
 /// On a local network without lanes, overlapping blocks cost more processor time than a smaller backlog justifies.
 const LOCAL_BACKLOG_BYTES: usize = 192 << 10;
+/// A block with this many times the bytes of the smallest job takes about a millisecond, which pays for a preview.
+const PREVIEW_SIZE_FACTOR: u64 = 4;
 const MAX_SKIP_ALLOWANCE_BYTES: usize = 16 << 10;
 /// The inline items in all copies of a cut after a failed view. The same backlog could otherwise end each next view.
 const RECOVERY_INLINE_BYTES: usize = 32 << 10;
@@ -219,8 +222,33 @@ impl<S: Store> Replica<S> {
         if !is_first && selection.inline.is_empty() && selection.contents.is_empty() {
             return Ok(false);
         }
+        // A view's first cut brings the certificates with which a voter enters the view.
+        if !is_first {
+            self.send_preview(slot.parent_key, &selection);
+        }
         let purpose = JobPurpose::OwnBlock { slot, started_us: self.now.monotonic_us };
         self.start_execution(slot.parent_key, purpose, selection)
+    }
+
+    /// Only a block that executes on another thread leaves the time to send anything first.
+    fn send_preview(&mut self, (parent_height, parent_hash): BlockKey, input: &BlockInput) {
+        let min_bytes =
+            self.config.settings.min_execution_job_bytes.map(|bytes| PREVIEW_SIZE_FACTOR * bytes.max(1));
+        if input.inline.items.is_empty()
+            && min_bytes.is_some_and(|min_bytes| input.count_bytes() >= min_bytes)
+        {
+            let (epoch, view) = (self.epoch.membership.get_epoch(), self.view.number);
+            let ranges = Vec::from_iter(input.contents.iter().map(|content| content.range));
+            // The own lane's data must leave with the preview, or the voters could not start before the cut.
+            self.lanes.record_cut(&ranges);
+            self.epoch
+                .other_voters
+                .iter()
+                .for_each(|bank| self.packets.schedule_packet(*bank, self.now.monotonic_us));
+            let preview =
+                CutPreview { epoch, view, parent_height, parent_hash, time_ms: input.time_ms, ranges };
+            self.send_to_voters(Message::CutPreview(Arc::new(preview)));
+        }
     }
 
     /// Signs, sends and stores `block`, whose job began at `started_us`. Returns false if the signer refuses it.

@@ -143,6 +143,7 @@ impl Checker {
             | Message::LaneData(_)
             | Message::Acknowledgments(_)
             | Message::Handoff { .. }
+            | Message::CutPreview(_)
             | Message::PullRequest(_)
             | Message::PullResponse(_)
             | Message::LeaderStatement(_)
@@ -251,6 +252,7 @@ impl Checker {
             | Message::LaneData(_)
             | Message::Acknowledgments(_)
             | Message::Handoff { .. }
+            | Message::CutPreview(_)
             | Message::PullRequest(_)
             | Message::PullResponse(_)
             | Message::LeaderStatement(_)

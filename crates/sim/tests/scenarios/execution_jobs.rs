@@ -1,10 +1,14 @@
 //! Views, commits, restarts, snapshots and resets of time between an execution job and its result.
 
-use meridel_replica::Message;
-use meridel_sim::{Cluster, MILLISECOND_US, NodeIndex, SECOND_US, Violation};
+use std::{cell::RefCell, rc::Rc};
+
+use meridel_replica::{CutPreview, Message};
+use meridel_sim::{Cluster, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US, Violation};
 use meridel_types::{DAY_MS, MotionAction};
 
 use crate::{rules::build_payment, support::*};
+
+type PreviewChange = fn(&mut CutPreview);
 
 const SEEDS: std::ops::Range<u64> = 1..5;
 
@@ -145,6 +149,61 @@ fn a_voter_with_slow_threads_keeps_up_with_the_leader() -> TestResult {
             (cluster.get_status(voter).ledger_size, cluster.get_counter(voter, "live_entries")),
             (200, 200)
         );
+    }
+    Ok(())
+}
+
+/// Returns the cluster once the leader has sent the preview of a block with two batches, and holds its job.
+fn hold_previewed_block(seed: u64) -> Result<(Cluster, CutPreview), Violation> {
+    let mut cluster = start_cluster_with_jobs(seed, 1 << 20)?;
+    let (leader, slot) = (cluster.get_leader(), Rc::new(RefCell::new(None)));
+    let shared_slot = Rc::clone(&slot);
+    cluster.add_rule(RuleAction::Drop, move |envelope| {
+        let Message::CutPreview(preview) = &envelope.message else { return false };
+        *shared_slot.borrow_mut() = Some(CutPreview::clone(preview));
+        true
+    });
+    cluster.pause_node(leader);
+    cluster.list_followers()[..2].iter().for_each(|&origin| _ = cluster.submit_batch(origin, "previewed"));
+    cluster.run_for(10 * MILLISECOND_US)?;
+    cluster.hold_execution(leader);
+    cluster.resume_node(leader)?;
+    cluster.wait_until("a preview is sent", |_| slot.borrow().is_some())?;
+    let preview = slot.take().unwrap();
+    assert_eq!(preview.ranges.len(), 2);
+    Ok((cluster, preview))
+}
+
+#[test]
+fn only_the_true_preview_replaces_the_job_of_a_cut_and_no_other_does_harm() -> TestResult {
+    // Each change, whether the leader sends it, and each voter's jobs before the cut and after it.
+    let cases: [(PreviewChange, bool, [u64; 2]); 7] = [
+        (|_| {}, true, [1, 0]),
+        (|_| {}, false, [0, 1]),
+        (|preview| preview.ranges.reverse(), true, [1, 1]),
+        (|preview| preview.time_ms += 1, true, [1, 1]),
+        (|preview| preview.ranges[0].checksum ^= 1, true, [0, 1]),
+        (|preview| preview.parent_height += 1, true, [0, 1]),
+        (|preview| preview.view += 1, true, [0, 1]),
+    ];
+    for (seed, (change, is_from_leader, expected)) in std::iter::zip(1.., cases) {
+        let (mut cluster, mut preview) = hold_previewed_block(seed)?;
+        let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
+        change(&mut preview);
+        let count_jobs = |cluster: &Cluster| cluster.get_counter(followers[1], "execution_jobs");
+        let (sender, message) =
+            (if is_from_leader { leader } else { followers[0] }, Message::CutPreview(preview.into()));
+        for _ in 0..2 {
+            cluster.inject_copies(sender, &followers[1..], &message);
+            cluster.run_for(5 * MILLISECOND_US)?;
+        }
+        let early_count = count_jobs(&cluster);
+        assert_eq!(cluster.get_ledger_size(), 0);
+        cluster.release_execution(leader);
+        cluster.settle()?;
+        assert_eq!([early_count, count_jobs(&cluster) - early_count], expected, "case {seed}");
+        let counts = ["mismatched_cuts", "invalid_blocks"].map(|name| cluster.sum_counter(name));
+        assert_eq!((counts, cluster.get_ledger_size(), cluster.get_leader()), ([0, 0], 2, leader));
     }
     Ok(())
 }
