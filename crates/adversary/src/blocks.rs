@@ -38,6 +38,7 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::Aggregate(_)
         | Message::TimeoutCertificate(_)
         | Message::HandoverGrant { .. }
+        | Message::LeaderReport { .. }
         | Message::Fragment(_)
         | Message::Site(_)
         | Message::Staging(_)

@@ -268,6 +268,7 @@ impl ExtremeValues {
             Message::Certificate(certificate) => self.mutate_certificate(certificate),
             Message::Complaint { epoch, through_view: view }
             | Message::HandoverGrant { epoch, through_view: view, .. }
+            | Message::LeaderReport { epoch, view }
             | Message::HandoverRequest { epoch, fence: view } => {
                 self.mutate_fields(&mut [epoch, view]);
             }

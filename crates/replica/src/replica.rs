@@ -185,6 +185,9 @@ impl<S: Store> Replica<S> {
                 return Ok(());
             }
             peer.silent_since_us = None;
+            if replica.lanes.is_active() && replica.find_voter(sender).is_some() {
+                replica.pacemaker.record_message(sender, replica.now.monotonic_us);
+            }
             replica.receive_message(sender, message)
         });
     }
@@ -302,6 +305,7 @@ impl<S: Store> Replica<S> {
             Message::Aggregate(aggregate) => self.handle_aggregate(sender, aggregate)?,
             Message::TimeoutCertificate(timeouts) => self.handle_timeout_certificate(sender, timeouts)?,
             Message::Complaint { through_view, .. } => self.handle_complaint(sender, *through_view),
+            Message::LeaderReport { view, .. } => self.handle_leader_report(sender, *view),
             Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
             Message::HandoverRequest { fence, .. } => self.handle_handover_request(sender, *fence),
             &Message::HandoverGrant { through_view, requester, .. } => {
@@ -375,6 +379,7 @@ impl<S: Store> Replica<S> {
         if self.timers.has_expired(Timer::Tick, self.now.monotonic_us) {
             self.run_timers()?;
         }
+        self.run_timed_step(Timer::Silence, |replica| Ok(replica.review_silence()))?;
         self.run_timed_step(Timer::Monitor, Self::check_next_flag)?;
         self.advance_consensus()?;
         self.place_batches();

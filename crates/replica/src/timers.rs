@@ -4,6 +4,7 @@
 pub(crate) enum Timer {
     /// Pings, the view timers and the review of waiting work.
     Tick,
+    Silence,
     Monitor,
     Staging,
     Proposal,

@@ -80,7 +80,7 @@ impl MessageGroup {
             (CommitVote, _) | (Aggregate, true) => Self::CommitVote,
             (Certificate, false) => Self::PrepareCertificate,
             (Certificate, true) => Self::CommitCertificate,
-            (Complaint | HandoverGrant | HandoverRequest, _) => Self::Complaint,
+            (Complaint | LeaderReport | HandoverGrant | HandoverRequest, _) => Self::Complaint,
             (Timeout | TimeoutCertificate, _) => Self::Timeout,
             (Forward | OverdueForward | Handoff | LaneData | Staging | Flag, _) => Self::Forward,
             (SyncRequest | SyncResponse | EntryRequest | EntryResponse, _) => Self::Sync,

@@ -173,6 +173,7 @@ pub fn describe_message(message: &Message) -> String {
         | Message::TimeoutCertificate(_)
         | Message::HandoverRequest { .. }
         | Message::HandoverGrant { .. }
+        | Message::LeaderReport { .. }
         | Message::EntryRequest(_)
         | Message::RepairRequest(_)
         | Message::RepairResponse { .. }

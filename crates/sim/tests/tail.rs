@@ -37,3 +37,17 @@ fn each_fault_changes_the_view_or_the_epoch_that_it_should() {
         assert!(report.others.p50_us > 60_000 && report.before.p50_us > 60_000, "{fault:?}: {report}");
     }
 }
+
+/// The view timers alone take over 400 ms.
+#[test]
+fn a_frozen_or_cut_off_leader_is_replaced_before_a_view_timer_expires() {
+    for (fault, seed) in [TailFault::FreezeLeader, TailFault::CutLeaderSite]
+        .into_iter()
+        .flat_map(|fault| [(fault, 0), (fault, 1)])
+    {
+        let mut options = build_options(fault, seed);
+        options.load.site_count = 7;
+        let report = run_fault(&options);
+        assert!(report.view_change_count == 1 && report.others.max_us < 250_000, "{fault:?}: {report}");
+    }
+}

@@ -168,7 +168,7 @@ impl<R: Rng> Generator<'_, R> {
         let (view_offset, claim, bytes) = (self.draw_offset(), self.draw_claim(), self.draw_bytes());
         let voter_index = self.0.random_range(0..1000);
         let work = self.choose_value(WorkKind::VARIANTS);
-        match self.0.random_range(0..30) {
+        match self.0.random_range(0..31) {
             0 => Template::Proposal { bytes },
             1 => {
                 Template::Vote { view_offset, height_offset: self.draw_offset(), is_commit: self.0.random() }
@@ -192,6 +192,7 @@ impl<R: Rng> Generator<'_, R> {
             19 | 20 => Template::Replay(self.draw_kind()),
             21 | 22 => Template::Forward { work, bytes, is_overdue: self.0.random() },
             23..=25 => Template::Handoff { work, bytes },
+            30 => Template::LeaderReport { view_offset },
             _ => Template::LaneData {
                 work,
                 bytes: self.draw_magnitude(100, MAX_LANE_DATA_BYTES),

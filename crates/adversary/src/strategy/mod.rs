@@ -289,6 +289,9 @@ pub enum Template {
         view_offset: i16,
         requester_index: u16,
     },
+    LeaderReport {
+        view_offset: i16,
+    },
     /// The start of a large message that never ends.
     Fragment,
     /// A claim to be near the voter with this index.
@@ -385,6 +388,7 @@ pub enum MessageKind {
     RecoveryRequest,
     RecoveryAnswer,
     HandoverGrant,
+    LeaderReport,
     Fragment,
     Site,
     Cut,
@@ -427,6 +431,7 @@ impl MessageKind {
             Message::RecoveryRequest { .. } => Self::RecoveryRequest,
             Message::RecoveryAnswer(_) => Self::RecoveryAnswer,
             Message::HandoverGrant { .. } => Self::HandoverGrant,
+            Message::LeaderReport { .. } => Self::LeaderReport,
             Message::Fragment(_) => Self::Fragment,
             Message::Site(_) => Self::Site,
             Message::Cut(_) | Message::CutPreview(_) => Self::Cut,

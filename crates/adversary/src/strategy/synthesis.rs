@@ -189,6 +189,9 @@ impl Synthesizer {
                 through_view: get_view(view_offset),
                 requester: get_voter(requester_index),
             },
+            Template::LeaderReport { view_offset } => {
+                Message::LeaderReport { epoch, view: get_view(view_offset) }
+            }
             // Each recipient's message depends on what it has been sent. See `LaneWriter`.
             Template::LaneData { .. } => return None,
             Template::Handoff { work, bytes } => {

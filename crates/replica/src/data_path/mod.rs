@@ -324,7 +324,10 @@ impl<S: Store> Replica<S> {
         for voter in (first_index..self.epoch.membership.get_voter_count()).chain(0..first_index) {
             let bank = self.epoch.get_bank(voter as _);
             // The lane of a proven liar ends with the epoch.
-            if self.peers.is_connected(bank) && !self.inline_work.has_proof(bank) {
+            if self.peers.is_connected(bank)
+                && !self.inline_work.has_proof(bank)
+                && !self.pacemaker.is_silent(bank)
+            {
                 let lane_bytes = self.lanes.count_unresolved_bytes(LaneId::new(voter, class)) + penalty_bytes;
                 routes.push(self.outbox.build_route(
                     bank,

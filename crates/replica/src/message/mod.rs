@@ -373,6 +373,11 @@ pub enum Message {
     Staging(Box<StagingMessage>),
     StagedProposal(Arc<StagedProposal>),
     CutPreview(Arc<CutPreview>),
+    /// The leader of `view` ignores the sender's ping. It takes 2f + 1 of these to end a view.
+    LeaderReport {
+        epoch: u64,
+        view: u64,
+    },
 }
 
 impl From<StagingMessage> for Message {
@@ -392,6 +397,7 @@ impl Message {
             Self::TimeoutCertificate(timeouts) => Some(timeouts.epoch),
             Self::Timeout(timeout) => Some(timeout.statement.epoch),
             Self::Complaint { epoch, .. }
+            | Self::LeaderReport { epoch, .. }
             | Self::Handoff { epoch, .. }
             | Self::HandoverRequest { epoch, .. }
             | Self::HandoverGrant { epoch, .. } => Some(*epoch),

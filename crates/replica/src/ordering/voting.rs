@@ -289,7 +289,7 @@ impl<S: Store> Replica<S> {
             self.count_event("prepare_certificates");
         }
         self.view.relaying.certified_us = self.now.monotonic_us;
-        self.restart_timer_at_first_certificate(certificate.header.view);
+        self.record_prepare_certificate(certificate.header.view);
         self.raise_highest(&certificate)?;
         if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {
             self.view.commit_queue.push_back(certificate);

@@ -33,12 +33,16 @@ pub(crate) struct ViewContext {
     pub base_timeout_us: u64,
     /// The median over the voters, with queueing.
     pub round_trip_us: u64,
+    /// At least `round_trip_us`, and follows a new queue sooner.
+    pub loaded_round_trip_us: u64,
     pub block_interval_us: u64,
     /// The usual time from a block's arrival to its prepare certificate.
     pub prepare_us: u64,
     /// The interval at which a message to all voters is repeated.
     pub resend_interval_us: u64,
     pub term_us: u64,
+    /// The bytes of all batches that this run has committed.
+    pub committed_bytes: u64,
 }
 
 impl ViewContext {
@@ -57,6 +61,9 @@ pub(crate) trait Leaders {
 
     /// Returns true if `bank` is disconnected, proven guilty or far behind, or has ignored a ping for `timeout_us`.
     fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool;
+
+    /// Returns 0 if `bank` has answered no ping yet.
+    fn get_round_trip_us(&self, bank: BankId) -> u64;
 }
 
 #[cfg(test)]
@@ -91,7 +98,9 @@ pub(super) mod testing {
             has_waiting_work: false,
             base_timeout_us: BASE_TIMEOUT_US,
             round_trip_us: 30_000,
+            loaded_round_trip_us: 30_000,
             block_interval_us: 10_000,
+            committed_bytes: 0,
             prepare_us: 30_000,
             resend_interval_us: 100_000,
             term_us: 30_000_000,
@@ -109,6 +118,11 @@ pub(super) mod testing {
 
         fn is_suspected(&self, bank: BankId, _timeout_us: u64) -> bool {
             self.0.iter().any(|index| get_bank(*index) == bank)
+        }
+
+        /// Bank 0 is far away.
+        fn get_round_trip_us(&self, bank: BankId) -> u64 {
+            if bank == get_bank(0) { 100_000 } else { 30_000 }
         }
     }
 }

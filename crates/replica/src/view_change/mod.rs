@@ -8,5 +8,6 @@ mod handover;
 mod lateness;
 pub(crate) mod pacemaker;
 mod routing;
+mod silence;
 mod timeouts;
 mod timers;

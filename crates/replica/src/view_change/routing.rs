@@ -7,6 +7,7 @@ use super::{
     context::{Leaders, ViewContext},
     handover::Grant,
     pacemaker::{PendingVote, ViewAction},
+    silence::SilenceAction,
 };
 use crate::{
     Fallible, Message, Replica, Store,
@@ -17,6 +18,8 @@ use crate::{
     state::{EpochState, ViewState},
 };
 
+/// Silence is detected only while most links have a shorter queue.
+const MAX_WATCHED_QUEUE_US: u64 = 10_000;
 const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
 
 struct KnownLeaders<'a> {
@@ -40,6 +43,10 @@ impl Leaders for KnownLeaders<'_> {
             || !peer.is_connected
             || self.now_us < peer.restoring_until_us
             || peer.silent_since_us.is_some_and(|since_us| self.now_us >= since_us + timeout_us)
+    }
+
+    fn get_round_trip_us(&self, bank: BankId) -> u64 {
+        self.peers.by_bank.get(&bank).and_then(|peer| peer.round_trip_us).unwrap_or(0)
     }
 }
 
@@ -66,6 +73,8 @@ impl<S: Store> Replica<S> {
             has_waiting_work: self.has_waiting_work(),
             base_timeout_us: self.compute_base_timeout_us(),
             round_trip_us: self.peers.round_trip_us,
+            loaded_round_trip_us: self.estimate_round_trip_us(),
+            committed_bytes: self.peers.committed_bytes,
             block_interval_us: self.choose_block_interval_us(),
             prepare_us: self.pacing.get_prepare_us(),
             resend_interval_us: self.compute_resend_interval_us(),
@@ -73,13 +82,16 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Pings show a new queue only after a round over all voters.
+    fn estimate_round_trip_us(&self) -> u64 {
+        let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
+        self.peers.round_trip_us.max(self.peers.distance_us + inbound_queue_us + outbound_queue_us)
+    }
+
     /// The timeout follows only what this node measures, so a leader cannot buy time with bytes.
     pub(crate) fn compute_base_timeout_us(&self) -> u64 {
-        let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
-        // Pings show a new queue only after a round over all voters.
-        let round_trip_us =
-            self.peers.round_trip_us.max(self.peers.distance_us + inbound_queue_us + outbound_queue_us);
-        let measured_us = 4 * (round_trip_us + self.log.estimate_sync_time_us(self.now.monotonic_us));
+        let measured_us =
+            4 * (self.estimate_round_trip_us() + self.log.estimate_sync_time_us(self.now.monotonic_us));
         let size_allowance_us = 1000 * self.epoch.membership.get_voter_count().saturating_sub(32) as u64;
         1000 * self.config.settings.min_view_timeout_ms
             + measured_us.min(MAX_MEASURED_ALLOWANCE_US)
@@ -111,10 +123,10 @@ impl<S: Store> Replica<S> {
     }
 
     /// Runs before a prepare certificate of `view` becomes the highest.
-    pub(crate) fn restart_timer_at_first_certificate(&mut self, view: u64) {
-        if view == self.view.number && self.epoch.signer.get_highest().get_rank() < (Rank { view, height: 1 })
-        {
-            self.pacemaker.record_first_certificate(&self.build_view_context());
+    pub(crate) fn record_prepare_certificate(&mut self, view: u64) {
+        if view == self.view.number {
+            let is_first = self.epoch.signer.get_highest().get_rank() < Rank { view, height: 1 };
+            self.pacemaker.record_certificate(&self.build_view_context(), is_first);
         }
     }
 
@@ -132,6 +144,57 @@ impl<S: Store> Replica<S> {
         let waits = self.review_waits(self.pacemaker.compute_wait_limits(&context))?;
         self.pacemaker.record_waits(&context, waits);
         Ok(())
+    }
+
+    /// Watches the leader and this node's carriers while work waits, and returns the time of the next review.
+    pub(crate) fn review_silence(&mut self) -> Option<u64> {
+        if let Some(due_us) =
+            self.pacemaker.get_silence_deadline_us().filter(|us| self.now.monotonic_us < *us)
+        {
+            return Some(due_us);
+        }
+        let has_work = self.has_waiting_work()
+            || self.pacemaker.is_awaiting_commit()
+            || self.lanes.has_unordered_batches();
+        // The margins are shorter than a block's way through relays, and than the queues of single links under congestion.
+        let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
+        let has_short_paths = !self.uses_relays()
+            && inbound_queue_us + outbound_queue_us < MAX_WATCHED_QUEUE_US
+            && !self.outbox.is_congested(self.now.monotonic_us);
+        if !has_work || !has_short_paths || !self.lanes.is_active() || !self.is_following() {
+            self.pacemaker.stop_watching_silence();
+            return None;
+        }
+        let (context, carriers) = (self.build_view_context(), self.outbox.list_carriers());
+        let Self { pacemaker, epoch, peers, inline_work, .. } = self;
+        let leaders = KnownLeaders { epoch, peers, inline_work, now_us: context.now_us };
+        for action in pacemaker.review_silence(&context, &leaders, &carriers) {
+            match action {
+                SilenceAction::Ping(bank) => {
+                    self.send_ping(bank);
+                    self.count_event("silence_probes");
+                }
+                SilenceAction::ReportLeader => {
+                    let epoch = self.epoch.membership.get_epoch();
+                    self.send_to_voters(Message::LeaderReport { epoch, view: context.view });
+                    self.due.view_review = true;
+                    self.count_event("leader_reports");
+                }
+                SilenceAction::ReplaceCarrier(bank) => {
+                    self.outbox.repeat_placements(|carrier| carrier == bank, context.now_us);
+                    self.count_event("silent_carriers");
+                }
+            }
+        }
+        self.pacemaker.get_silence_deadline_us()
+    }
+
+    /// A report that is ahead of this node is dropped. Its sender repeats it.
+    pub(crate) fn handle_leader_report(&mut self, sender: BankId, view: u64) {
+        if self.find_voter(sender).is_some() && view == self.view.number {
+            self.pacemaker.record_leader_report(sender, self.now.monotonic_us);
+            self.due.view_review = true;
+        }
     }
 
     pub(crate) fn handle_complaint(&mut self, sender: BankId, through_view: u64) {

@@ -131,6 +131,7 @@ impl Checker {
             | Message::Complaint { .. }
             | Message::HandoverRequest { .. }
             | Message::HandoverGrant { .. }
+            | Message::LeaderReport { .. }
             | Message::Forward { .. }
             | Message::Flag(_)
             | Message::SyncRequest(_)
@@ -240,6 +241,7 @@ impl Checker {
             | Message::Complaint { .. }
             | Message::HandoverRequest { .. }
             | Message::HandoverGrant { .. }
+            | Message::LeaderReport { .. }
             | Message::Forward { .. }
             | Message::Flag(_)
             | Message::SyncRequest(_)

@@ -129,7 +129,7 @@ pub fn run_tail(options: &TailOptions) -> Result<TailReport, Violation> {
     senders.shuffle(&mut random);
     let weights = WeightedIndex::new((1..=senders.len()).map(|rank| (rank as f64).powf(-load.skew)))
         .expect("a node is running, and skew is finite");
-    let mut noise = Noise::new(options.noise, random.random());
+    let mut noise = Noise::new(options.noise.clone(), random.random());
     let mut injector = FaultInjector::new(options, random.random());
     let (mut submissions, mut open_indexes) = (Vec::<Submission>::new(), Vec::new());
     let (mut arrival_us, end_ms) = (start_us as f64, fault_ms + 1000 * load.duration_s);

@@ -11,11 +11,14 @@ const MAX_PAUSE_MS: f64 = 1_000.0;
 /// The least retransmission timeout of TCP on Linux.
 const LINK_STALL_MS: u64 = 200;
 
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct NoiseOptions {
     /// The mean number of pauses of each node in a minute. Their lengths have a Pareto distribution, up to 1 s.
     #[arg(long, default_value_t = Self::default().pauses_per_minute)]
     pub pauses_per_minute: f64,
+    /// The indexes of the only nodes that pause [default: all]
+    #[arg(long, value_delimiter = ',')]
+    pub pausing_nodes: Vec<NodeIndex>,
     #[arg(long, default_value_t = Self::default().min_pause_ms)]
     pub min_pause_ms: f64,
     #[arg(long, default_value_t = Self::default().pause_exponent)]
@@ -27,7 +30,13 @@ pub struct NoiseOptions {
 
 impl Default for NoiseOptions {
     fn default() -> Self {
-        Self { pauses_per_minute: 0.0, min_pause_ms: 3.0, pause_exponent: 1.5, link_stalls_per_minute: 0.0 }
+        Self {
+            pauses_per_minute: 0.0,
+            pausing_nodes: Vec::new(),
+            min_pause_ms: 3.0,
+            pause_exponent: 1.5,
+            link_stalls_per_minute: 0.0,
+        }
     }
 }
 
@@ -53,10 +62,12 @@ impl Noise {
         time_ms: u64,
         can_pause: impl Fn(NodeIndex) -> bool,
     ) -> Result<(), Violation> {
-        let (options, voter_count) = (self.options, cluster.config.voter_count);
+        let (options, voter_count) = (&self.options, cluster.config.voter_count);
         for node in 0..voter_count {
             let (start_draw, length_draw) = (self.random.random::<f64>(), 1.0 - self.random.random::<f64>());
-            if !can_pause(node) {
+            if !can_pause(node)
+                || !(options.pausing_nodes.is_empty() || options.pausing_nodes.contains(&node))
+            {
                 continue;
             }
             if self.pause_ends_ms.get(&node).is_some_and(|end_ms| time_ms >= *end_ms) {

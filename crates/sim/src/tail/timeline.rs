@@ -58,6 +58,7 @@ impl Timeline {
                 (epoch, through_view, "complaints through this view")
             }
             &Message::HandoverGrant { epoch, through_view, .. } => (epoch, through_view, "handover grants"),
+            &Message::LeaderReport { epoch, view } => (epoch, view, "reports against the leader"),
             Message::Timeout(timeout) => (timeout.statement.epoch, timeout.statement.view, "timeouts"),
             _ => return,
         };

@@ -92,6 +92,14 @@ impl Carriers {
         self.0.entry(bank).or_default().large_growth_bytes += byte_count;
     }
 
+    pub fn list_holders(&self, class: SizeClass) -> Vec<BankId> {
+        self.0
+            .iter()
+            .filter(|(_, state)| state.open_bytes[class as usize] > 0)
+            .map(|(bank, _)| *bank)
+            .collect()
+    }
+
     pub fn get_count(&self) -> usize {
         self.0.len()
     }

@@ -600,6 +600,11 @@ impl Outbox {
         (placed_us == *time_us).then_some((entry, carrier))
     }
 
+    /// Returns the voters, this node included, that hold a small batch of this node.
+    pub fn list_carriers(&self) -> Vec<BankId> {
+        self.carriers.list_holders(SizeClass::Small)
+    }
+
     /// Repeats, in their order, the placements whose carrier `is_lost`.
     pub fn repeat_placements(&mut self, is_lost: impl Fn(BankId) -> bool, now_us: u64) {
         let placements = self.classes.iter().flat_map(|class| class.placements.iter().rev());

@@ -13,6 +13,7 @@ use meridel_types::BankId;
 use super::{
     context::{Leaders, ViewContext},
     handover::{Grant, Handovers, ViewSummary},
+    silence::{SilenceAction, SilenceDetector},
     timers::{ViewOutcome, ViewTimers},
 };
 use crate::data_path::waits::{WaitLimits, Waits};
@@ -43,6 +44,7 @@ pub(crate) enum ComplaintCause {
     InvalidBlock,
     EndOfTerm,
     SuspectedLeader,
+    SilentLeader,
     Handover,
 }
 
@@ -55,6 +57,7 @@ impl ComplaintCause {
             Self::InvalidBlock => "invalid block",
             Self::EndOfTerm => "the term is over",
             Self::SuspectedLeader => "the leader is unreachable or guilty",
+            Self::SilentLeader => "most voters report the leader",
             Self::Handover => "handover",
         }
     }
@@ -112,6 +115,7 @@ struct ViewRecord {
 #[derive(Debug, Default)]
 pub(crate) struct Pacemaker {
     timers: ViewTimers,
+    silence: SilenceDetector,
     handovers: Handovers,
     view: ViewRecord,
     /// The newest complaint of each voter, this node included.
@@ -153,6 +157,16 @@ impl Pacemaker {
         self.view.awaited_vote.is_some()
     }
 
+    /// Runs for every message of a voter, with lanes.
+    pub fn record_message(&mut self, voter: BankId, now_us: u64) {
+        self.silence.record_message(voter, now_us);
+    }
+
+    /// Returns true if `voter` has ignored a ping, and has sent nothing since.
+    pub fn is_silent(&self, voter: BankId) -> bool {
+        self.silence.is_silent(voter)
+    }
+
     pub fn is_awaiting_commit(&self) -> bool {
         self.timers.is_awaiting_commit()
     }
@@ -173,6 +187,7 @@ impl Pacemaker {
     pub(super) fn reset_view(&mut self, now_us: u64) {
         self.view = ViewRecord::default();
         self.timers.reset_view(now_us);
+        self.silence.reset_view();
     }
 
     /// Runs when this node begins to take part in the view of `context`.
@@ -191,6 +206,7 @@ impl Pacemaker {
         let (has_entries, is_leader_faulty) =
             (self.view.first_entry_us.is_some(), self.view.has_invalid_proposal);
         self.timers.end_view(context, ViewOutcome { has_entries, is_leader_faulty, has_inline_batches });
+        self.silence.end_view(context);
         self.previous_view_started_us = context.view_started_us;
         self.handovers.end_view(&self.summarize_view(context), context.now_us);
     }
@@ -210,9 +226,11 @@ impl Pacemaker {
         self.timers.record_first_cut(leader, context.now_us - started_us);
     }
 
-    /// With relays, the n copies of a view's first block, with its justification, can take most of a timeout.
-    pub(super) fn record_first_certificate(&mut self, context: &ViewContext) {
-        if context.uses_relays {
+    /// Runs for each new prepare certificate of the current view.
+    pub(super) fn record_certificate(&mut self, context: &ViewContext, is_first: bool) {
+        self.silence.record_certificate(context);
+        // With relays, the n copies of a view's first block, with its justification, can take most of a timeout.
+        if context.uses_relays && is_first {
             self.timers.restart_commit_timer(context.now_us);
         }
     }
@@ -239,6 +257,29 @@ impl Pacemaker {
         self.complaints.insert(voter, Complaint { through_view, time_us: now_us });
     }
 
+    pub(super) fn record_leader_report(&mut self, voter: BankId, now_us: u64) {
+        self.silence.record_report(voter, now_us);
+    }
+
+    /// Returns when [`Self::review_silence`] must run again, or `None` if it waits for work.
+    pub(super) fn get_silence_deadline_us(&self) -> Option<u64> {
+        self.silence.get_deadline_us()
+    }
+
+    /// Runs while work waits. `carriers` hold batches of this node.
+    pub(super) fn review_silence(
+        &mut self,
+        context: &ViewContext,
+        leaders: &impl Leaders,
+        carriers: &[BankId],
+    ) -> Vec<SilenceAction> {
+        self.silence.review_peers(context, leaders, carriers, self.timers.is_network_timely(context))
+    }
+
+    pub(super) fn stop_watching_silence(&mut self) {
+        self.silence.stop_watching();
+    }
+
     pub(super) fn record_handover_request(&mut self, voter: BankId, fence: u64) {
         self.handovers.record_request(voter, fence);
     }
@@ -256,7 +297,8 @@ impl Pacemaker {
         self.view.needs_handover
     }
 
-    /// Returns true if f + 1 voters or the leader want to leave the view. `timed_out_voters` have signed its timeout.
+    /// Returns true if f + 1 voters or the leader want to leave the view, or 2f + 1 report the leader.
+    /// `timed_out_voters` have signed its timeout.
     pub(super) fn is_view_abandoned(
         &self,
         context: &ViewContext,
@@ -267,7 +309,9 @@ impl Pacemaker {
             complaint.through_view >= context.view && context.now_us < complaint.time_us + max_age_us
         });
         let voters = BTreeSet::from_iter(complaints.map(|(voter, _)| *voter).chain(timed_out_voters));
-        voters.len() > context.fault_bound.into() || voters.contains(&context.leader)
+        voters.len() > context.fault_bound.into()
+            || voters.contains(&context.leader)
+            || self.silence.is_leader_reported(context)
     }
 
     /// Runs while the view is abandoned. Returns true if the timeout first waits for the commit vote on the block
@@ -415,6 +459,7 @@ impl Pacemaker {
             (self.view.has_invalid_proposal, ComplaintCause::InvalidBlock),
             (leading_us > term_us + timeout_us, ComplaintCause::EndOfTerm),
             (leaders.is_suspected(context.leader, timeout_us), ComplaintCause::SuspectedLeader),
+            (self.silence.is_leader_reported(context), ComplaintCause::SilentLeader),
         ];
         causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause))
     }

@@ -167,6 +167,11 @@ impl ViewTimers {
         Expiry { has_overdue_commit, has_overdue_work, is_first }
     }
 
+    /// Returns true while neither the links nor earlier views suggest that the network is slow.
+    pub fn is_network_timely(&self, context: &ViewContext) -> bool {
+        self.has_fast_links(context) && self.commit_backoff.get_factor() * self.work_backoff.get_factor() == 1
+    }
+
     fn has_fast_links(&self, context: &ViewContext) -> bool {
         self.first_cut_us < context.base_timeout_us / 6
     }

@@ -1,0 +1,47 @@
+# Detecting a silent leader or carrier
+
+Figures are in ms, simulated with 31 voters on five sites at 2,000 batches/s, for four seeds (`crates/sim/run tail`).
+
+## Problem
+
+A frozen leader cost a longest wait of 446 to 554: 307 until the eighth complaint, 35 for the view change and 63 to the commit. Batches that had been handed to the frozen node waited up to 200 more. The floor is 115 plus the detection.
+Shorter view timers do not help, because they must cover a correct leader's largest blocks, and f liars need only one correct voter's complaint.
+
+## Design
+
+A ping separates a dead leader from a slow one within a round trip, and 2f + 1 reports are needed, so that f + 1 correct voters must agree. [architecture.md](../docs/architecture.md#leaving-a-view) has the limits.
+
+| Longest wait | Before | After |
+|---|---|---|
+| Frozen leader | 446 to 554 | 202 to 204 |
+| The leader's site is cut off | 421 to 502 (0.4.0) | 207 to 209 |
+| Another site is cut off | 92 to 135 (0.4.0) | 95 to 140 |
+| The storm drill, banks that are not accused (only the replacement of suspected carriers) | 527 to 707 | 527 to 544 |
+
+The reports lead to a timeout at once, without a round of complaints, which saves a one-way delay against the prototype's 207 to 219. That gives liars nothing new: they could already show their complaints to a single voter.
+The detector has a timer of its own, since two waits for the 10 ms tick would add up to 20.
+
+## False reports
+
+Until it ends, a pause is the same as a freeze, so any limit below the view timeout replaces some pausing leader. Three terms keep that rare:
+
+- **Usual pauses.** Every voter votes on every block, so 30 hosts show how long hosts pause, 30 times sooner than the leader alone would. The limit is 2.5 times the fourth longest. With the longest, one slow host would switch the detection off, and such a host should be replaced when it leads. Faulty voters can raise the limit, but only to the view timeout, which applied before.
+- **Load.** An ordering thread's turns grow with its load, so the limit grows by 4 ms for each MB/s. At 100,000 batches/s that is 220 ms, and the view timers decide. Execution jobs do not delay an answer to a ping.
+- **Own pauses** do not count against the leader, which matters where all nodes share a host.
+
+| View changes without a fault, by seed | Before | After |
+|---|---|---|
+| Every host pauses five times a second, up to 1 s (12 s, 500 batches/s) | 1, 0, 0, 0 (p99 365, 125, 136, 190) | 2, 0, 0, 0 (p99 216, 127, 136, 164) |
+| Seven liars that always complain and report, and links that stall for 200 ms (6 s) | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| Saturated links of 10 Mbit/s (5 s) | 0, 0, 0, 0 | 0, 0, 0, 0 |
+
+**The one additional view change is inherent.** That seed's leader pauses in the second second of load, before the voters have seen long pauses. With shorter pauses the same seed's pause of 105 ms cost a longest wait of 203 with the view change, and 187 without.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Silence as an ordinary complaint, of which f + 1 suffice (prototype) | Seven liars and stalling links caused 3 to 10 view changes in 8 s |
+| Reports without a budget (prototype) | No progress in one campaign seed: a first cut filled links of 10 Mbit/s in each of about 40 views |
+| A carrier is silent if more than f other voters are heard | At the start of an overload on 10 Mbit/s, 22 to 50 correct carriers were replaced, whose uplinks were merely full. With certified blocks as the evidence, 0 to 2 are. |
+| The load allowance computed at each review | It shrank while the leader paused, since nothing commits then: 166 ms instead of 290 at 100,000 batches/s. It is now fixed when the ping leaves. |
