@@ -28,3 +28,5 @@ The last row's second half mattered most. Every lane is full in its first round 
 | Four times the allowance, twice the handoff limit, and a larger first grant | 1,900 refused instead of 2,268: they were not the limit |
 | An optimistic range of 100 ms of the mean lane, on 1 Gbit/s | 624 pulls in 3 s, and the leader sent 127 Mbit/s of answers. 50 ms had half the pulls and the same latency. |
 | The old limit of 256 KiB for the parked successors in a cut | A ramped chain parks more than that behind one lost link. The rest was placed again in one lane: 1,501 ms against 624 unchained. The limit is now 1 MiB. |
+| A ramping lane reports no queue, whatever it holds | Batches of 8 kB on 10 Mbit/s are twice the first window, and each takes 185 ms of a link. Origins handed off more of them: longest waits of 4.8 to 5.5 s in six seeds, against 3.0 to 5.5 before. With at most 1.5 windows in the lane: 3.2 to 4.0. |
+| A send window's target that rises to 30 ms with the rate, since packets then wait for threads | No gain with simulated processors at 95%: 108 / 156 against 104 / 145. |

@@ -34,6 +34,7 @@ use crate::{
     data_path::{
         carrier::{Carrier, SenderRole},
         lanes::{Cutter, Lanes, Quorums, VerificationResult},
+        load_meter::MIN_OPTIMISTIC_BYTES,
         outbox::Route,
         packets::Packet,
         pulls::Pulls,
@@ -48,6 +49,8 @@ const MAX_INLINE_JOB_BYTES: usize = 6 << 10;
 const SPACING_PERCENT: u64 = 150;
 /// The copy for a distant leader is on the critical path. The others have the cut's hop to spare.
 const LEADER_SPACING_US: u64 = 2_000;
+/// With `lane_broadcast`, each copy for the leader costs a packet to every voter.
+const BROADCAST_SPACING_US: u64 = 5_000;
 /// On a local network every delay is on the critical path. Only the leader gets lane data before the cut.
 const LOCAL_LEADER_PACKETS_PER_BLOCK: u64 = 4;
 const NEAR_HANDOFF_SPACING_US: u64 = 4_000;
@@ -55,6 +58,8 @@ const NEAR_HANDOFF_SPACING_US: u64 = 4_000;
 const HANDOFF_SPACING_PER_VOTER_US: u64 = 75;
 /// On a local network a handoff costs a hop and a verification, and gains nothing until the own lane is saturated.
 const LOCAL_PENALTY_BYTES: u64 = 512 << 10;
+/// Ranks a carrier that stalls or withholds its lane behind a saturated one.
+const UNRELIABLE_PENALTY_BYTES: u64 = 4 << 20;
 const MAX_HANDOFF_BYTES: usize = 256 << 10;
 /// What an invalid batch costs its owner beyond its bytes, for the signature checks that find it.
 const REJECTION_COST_BYTES: u64 = 16 << 10;
@@ -95,6 +100,8 @@ impl<S: Store> Replica<S> {
             (self.cutter, self.carrier) = (Cutter::new(&self.lanes), Carrier::default());
         }
         self.pulls = Pulls::new(quorums);
+        self.pulls
+            .set_owners((0..quorums.voter_count).map(|voter| self.epoch.get_bank(voter as _)).collect());
         self.pacing.enter_epoch(quorums, has_lanes);
         self.inline_work.set_voter_count(quorums.voter_count);
         self.inline_work.set_lanes(has_lanes);
@@ -318,7 +325,13 @@ impl<S: Store> Replica<S> {
                 if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes(class)) };
             routes.push(self.outbox.build_own_route(class, grant_bytes, is_saturated));
         }
-        let penalty_bytes = if self.peers.is_wide_area() { 0 } else { LOCAL_PENALTY_BYTES };
+        let penalty_bytes = match (self.peers.is_wide_area(), class) {
+            (false, _) => LOCAL_PENALTY_BYTES,
+            (true, SizeClass::Small) => self.lanes.get_preferred_bytes(),
+            (true, SizeClass::Large) => 0,
+        };
+        // Lanes grow with the load, and so does the difference in bytes that outweighs a hop between sites.
+        let far_penalty_bytes = self.pacing.compute_limits().optimistic_bytes - MIN_OPTIMISTIC_BYTES;
         // The first of equal routes is chosen, and all origins start to hand off small batches at the same time.
         let first_index = self.find_voter(own_bank).filter(|_| class == SizeClass::Small).unwrap_or(0);
         for voter in (first_index..self.epoch.membership.get_voter_count()).chain(0..first_index) {
@@ -328,7 +341,13 @@ impl<S: Store> Replica<S> {
                 && !self.inline_work.has_proof(bank)
                 && !self.pacemaker.is_silent(bank)
             {
-                let lane_bytes = self.lanes.count_unresolved_bytes(LaneId::new(voter, class)) + penalty_bytes;
+                let lane = LaneId::new(voter, class);
+                let is_unreliable =
+                    self.packets.is_stalling(bank, timing.now_us) || self.pulls.is_withheld(lane);
+                let lane_bytes = self.lanes.count_unresolved_bytes(lane)
+                    + penalty_bytes
+                    + u64::from(is_unreliable) * UNRELIABLE_PENALTY_BYTES
+                    + u64::from(!self.peers.is_near(bank)) * far_penalty_bytes;
                 routes.push(self.outbox.build_route(
                     bank,
                     class,
@@ -356,6 +375,17 @@ impl<S: Store> Replica<S> {
         self.packets.schedule_spaced_packet(carrier, spacing_us);
     }
 
+    /// Returns the owners whose data could reach the leader alone. Waiting for all of many would cost more than it saves.
+    pub(crate) fn list_stalling_owners(&self) -> Vec<usize> {
+        let stalled = self
+            .epoch
+            .other_voters
+            .iter()
+            .filter(|bank| self.packets.is_stalling(**bank, self.now.monotonic_us));
+        let owners = Vec::from_iter(stalled.filter_map(|bank| self.find_voter(*bank)));
+        if owners.len() <= self.epoch.membership.get_fault_bound().into() { owners } else { Vec::new() }
+    }
+
     fn fill_own_lane(&mut self, class: SizeClass) {
         while !self.is_lane_saturated(class)
             && let Some(batch) = self.carrier.pop_batch(class)
@@ -368,6 +398,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn place_batches(&mut self) {
         let (now_us, own_bank) = (self.now.monotonic_us, self.config.bank);
         self.packets.update_medians(now_us);
+        self.packets.detect_stalls(self.compute_spacing_us(), now_us);
         let timing = self.get_timing();
         let limits = self.pacing.compute_limits();
         self.lanes.set_max_credit_bytes(limits.max_credit_bytes);
@@ -404,8 +435,17 @@ impl<S: Store> Replica<S> {
         let (spacing_us, leader) = (self.compute_spacing_us(), self.get_acknowledged_leader());
         let is_local = !self.peers.is_wide_area();
         let local_spacing_us = self.choose_block_interval_us() / LOCAL_LEADER_PACKETS_PER_BLOCK;
+        let is_broadcast = self.config.settings.lane_broadcast
+            && !is_local
+            && leader != self.config.bank
+            && !self.peers.is_near(leader);
+        let broadcast_us = self.packets.get_sent_us(leader) + BROADCAST_SPACING_US;
         for voter in self.lanes.list_waiting_voters() {
             let bank = self.epoch.get_bank(voter as _);
+            if is_broadcast {
+                self.packets.schedule_packet(bank, broadcast_us);
+                continue;
+            }
             let spacing_us = match bank == leader {
                 true if is_local => local_spacing_us,
                 true if !self.peers.is_near(leader) => LEADER_SPACING_US,

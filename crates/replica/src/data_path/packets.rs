@@ -19,6 +19,9 @@ const MAX_SAMPLED_VOTER_COUNT: usize = 63;
 /// While bulk is sent without other traffic, one voter is asked for a sample in each interval.
 const PROBE_INTERVAL_US: u64 = 2_000;
 const MIN_PROBED_AGE_US: u64 = 40_000;
+/// Covers the difference between a near and a far voter.
+const STALL_MARGIN_US: u64 = 20_000;
+const STALL_MEMORY_US: u64 = 3_000_000;
 
 #[derive(Debug, Default)]
 struct Path {
@@ -30,6 +33,9 @@ struct Path {
     least_delay: Option<(i128, u64)>,
     inbound_queue_us: u64,
     outbound_queue_us: u64,
+    is_stalled: bool,
+    /// When its last two stalls stop counting. A single one predicts no other.
+    stalls_expire_us: [u64; 2],
     needs_reply: bool,
     handoffs: Vec<SignedBatch>,
 }
@@ -53,6 +59,10 @@ pub(crate) struct Packets {
     /// Inbound and outbound.
     median_queues_us: (u64, u64),
     next_median_us: u64,
+    next_stall_check_us: u64,
+    /// The median time of the voters' last packets, and since when it has risen without a gap.
+    last_median_us: u64,
+    active_since_us: u64,
     next_probe_us: u64,
     probe_count: usize,
 }
@@ -85,6 +95,39 @@ impl Packets {
             select_reached_value(paths.clone().map(|path| path.inbound_queue_us), count),
             select_reached_value(paths.map(|path| path.outbound_queue_us), count),
         );
+    }
+
+    /// Every voter sends a packet for each block, and at least in each `spacing_us` while blocks follow each other.
+    /// One whose last packet is much older than that of most others has stalled.
+    pub fn detect_stalls(&mut self, spacing_us: u64, now_us: u64) {
+        if now_us < self.next_stall_check_us {
+            return;
+        }
+        self.next_stall_check_us = now_us + MEDIAN_INTERVAL_US;
+        let paths = self.sampled_voters.iter().filter_map(|bank| self.paths.get(bank));
+        let median_us =
+            select_reached_value(paths.map(|path| path.received_us), self.sampled_voters.len() / 2 + 1);
+        // After a gap in the blocks, the first packets of all voters are still on their way.
+        let limit_us = spacing_us + STALL_MARGIN_US;
+        if median_us > std::mem::replace(&mut self.last_median_us, median_us) + limit_us {
+            self.active_since_us = median_us;
+        }
+        for path in self.paths.values_mut() {
+            let is_stalled = path.received_us.max(self.active_since_us) + limit_us < median_us;
+            if is_stalled && !path.is_stalled {
+                path.stalls_expire_us = [path.stalls_expire_us[1], now_us + STALL_MEMORY_US];
+            }
+            path.is_stalled = is_stalled;
+        }
+    }
+
+    /// Returns true during a stall of `bank`, and for a while after its second.
+    pub fn is_stalling(&self, bank: BankId, now_us: u64) -> bool {
+        self.paths.get(&bank).is_some_and(|path| path.is_stalled || now_us < path.stalls_expire_us[0])
+    }
+
+    pub fn get_sent_us(&self, bank: BankId) -> u64 {
+        self.paths.get(&bank).map_or(0, |path| path.sent_us)
     }
 
     /// Returns false if a status that is newer by up to `MAX_REORDERING_US` has already arrived.
@@ -239,5 +282,38 @@ mod tests {
         }
         packets.schedule_spaced_packet(far, 10_000);
         assert_eq!(packets.find_deadline_us(), Some(15_000));
+    }
+
+    #[test]
+    fn a_voter_is_stalling_during_a_gap_and_after_its_second() {
+        // The voters of six that send nothing in the given 10 ms steps, the last step, and the expected result.
+        let cases: [(usize, &[std::ops::Range<u64>], u64, bool); 6] = [
+            (1, &[10..12, 30..32], 50, false),
+            (1, &[10..20, 90..99], 19, true),
+            (1, &[10..20, 90..99], 50, false),
+            (1, &[10..20, 30..40], 50, true),
+            (1, &[10..20, 30..40], 400, false),
+            (6, &[10..20, 30..40], 50, false),
+        ];
+        for (silent_count, gaps, last_step, expected) in cases {
+            let mut packets = Packets::default();
+            packets.set_voters(&Vec::from_iter((1..7).map(get_bank)), get_bank(0));
+            for step in 0..=last_step {
+                let first_index =
+                    if gaps.iter().any(|gap| gap.contains(&step)) { 1 + silent_count } else { 1 };
+                // The first voter's packet is the last to arrive.
+                for index in (first_index..7).rev() {
+                    let now_us = 10_000 * step + 1_000 * (7 - index as u64);
+                    packets.record_status(
+                        get_bank(index),
+                        &Status { sent_us: now_us, ..Status::default() },
+                        now_us,
+                    );
+                    packets.detect_stalls(15_000, now_us);
+                }
+            }
+            let is_stalling = packets.is_stalling(get_bank(1), 10_000 * (last_step + 1));
+            assert_eq!(is_stalling, expected, "{silent_count} {gaps:?} {last_step}");
+        }
     }
 }

@@ -9,7 +9,7 @@ use meridel_consensus::VerifiedJustification;
 use meridel_types::{BankId, Hash, SignedBatch};
 
 use crate::{
-    Cut, LaneRange, Message, Proposal, PullRequest, PullResponse,
+    Cut, LaneId, LaneRange, Message, Proposal, PullRequest, PullResponse,
     data_path::{
         lanes::{Lanes, Quorums, RangeContent},
         timing::Timing,
@@ -19,6 +19,11 @@ use crate::{
 
 /// A range is normally on its way, and a pull would only add a copy.
 const PULL_DELAY_US: u64 = 20_000;
+/// For a withheld lane: the time in which a voter of the own site votes, and so becomes a source.
+const WITHHELD_PULL_DELAY_US: u64 = 4_000;
+/// A pulled range raises its lane's score by two, and a held one lowers it by one.
+const WITHHELD_SCORE: u8 = 4;
+const MAX_SCORE: u8 = 16;
 /// A response may take this much longer than a round trip, and the time of its bytes at 100 Mbit/s.
 /// Both double with each attempt, so neither assumes a rate.
 const RESPONSE_MARGIN_US: u64 = 20_000;
@@ -32,8 +37,8 @@ const MAX_EARLY_ATTEMPT_COUNT: u32 = 2;
 pub(crate) const KEPT_BLOCK_COUNT: usize = 64;
 /// At 100 MB/s these last for a view timeout, after which a requester catches up instead.
 const KEPT_BYTES: usize = 32 << 20;
-/// Over all sources, a voter can pull this many copies of the ledger's traffic.
-const COPY_COUNT: u64 = 4;
+/// Over all sources, a voter can pull this many copies of the ledger's traffic. The few of its own site must suffice.
+const COPY_COUNT: u64 = 12;
 const BURST_BYTES: u64 = 256 << 10;
 const SERVED_BYTES_PER_MS: u64 = 32;
 
@@ -103,6 +108,8 @@ impl PeerState {
 #[derive(Debug)]
 pub(crate) struct Pulls {
     quorums: Quorums,
+    /// By voter index.
+    owners: Vec<BankId>,
     missing: BTreeMap<BlockKey, MissingBlock>,
     kept: VecDeque<KeptBlock>,
     kept_bytes: usize,
@@ -111,12 +118,37 @@ pub(crate) struct Pulls {
     peers: BTreeMap<BankId, PeerState>,
     /// The leader has sent this node a false cut, so its blocks are pulled whole and in parallel.
     are_cuts_false: bool,
+    /// See `WITHHELD_SCORE`.
+    pull_scores: BTreeMap<LaneId, u8>,
+}
+
+fn is_withheld(scores: &BTreeMap<LaneId, u8>, lane: LaneId) -> bool {
+    scores.get(&lane).is_some_and(|score| *score >= WITHHELD_SCORE)
 }
 
 impl Pulls {
     pub fn new(quorums: Quorums) -> Self {
         let (missing, kept, peers) = Default::default();
-        Self { quorums, missing, kept, kept_bytes: 0, earned_bytes: 0, peers, are_cuts_false: false }
+        Self {
+            quorums,
+            owners: Vec::new(),
+            missing,
+            kept,
+            kept_bytes: 0,
+            earned_bytes: 0,
+            peers,
+            are_cuts_false: false,
+            pull_scores: BTreeMap::new(),
+        }
+    }
+
+    pub fn set_owners(&mut self, owners: Vec<BankId>) {
+        self.owners = owners;
+    }
+
+    /// Returns true if this node has had to pull most of the lane's recent ranges.
+    pub fn is_withheld(&self, lane: LaneId) -> bool {
+        is_withheld(&self.pull_scores, lane)
     }
 
     pub fn has_cut(&self, key: BlockKey) -> bool {
@@ -288,7 +320,10 @@ impl Pulls {
         });
         for (&(height, hash), block) in known_blocks.take(MAX_PULLED_BLOCK_COUNT) {
             let has_voter = block.sources.iter().any(|bank| *bank != leader);
-            let first_us = block.known_us.unwrap_or(0) + PULL_DELAY_US + 2 * timing.inbound_queue_us;
+            let mut ranges = block.cut.iter().flat_map(|(cut, _)| &cut.ranges);
+            let has_withheld_lane = ranges.any(|range| is_withheld(&self.pull_scores, range.lane));
+            let delay_us = if has_withheld_lane { WITHHELD_PULL_DELAY_US } else { PULL_DELAY_US };
+            let first_us = block.known_us.unwrap_or(0) + delay_us + 2 * timing.inbound_queue_us;
             let first_us = if block.needs_whole && block.cut.is_some() && has_voter { 0 } else { first_us };
             let due_us = block.request.map_or(first_us, |(_, deadline_us)| deadline_us);
             if now_us < due_us {
@@ -319,7 +354,16 @@ impl Pulls {
                     peer.asked_us,
                 )
             };
-            let voter = block.sources.iter().copied().filter(|bank| *bank != leader).min_by_key(rate_source);
+            // An owner that served only pulls would delay every block, and the leader would never learn of it.
+            let is_owner = |bank: &BankId| {
+                ranges.iter().any(|range| self.owners.get(usize::from(range.lane.owner)) == Some(bank))
+            };
+            let voter = block
+                .sources
+                .iter()
+                .copied()
+                .filter(|bank| *bank != leader && !is_owner(bank))
+                .min_by_key(rate_source);
             let source = voter
                 .filter(|bank| rate_source(bank).0 <= rate_source(&leader).0 || block.attempt_count % 2 == 1)
                 .unwrap_or(leader);
@@ -354,6 +398,14 @@ impl Pulls {
         byte_count: usize,
     ) -> (Vec<KeptBlock>, usize) {
         self.earned_bytes += COPY_COUNT * byte_count as u64 / self.quorums.voter_count as u64;
+        for RangeContent { range, is_held, .. } in &contents {
+            match (self.pull_scores.get_mut(&range.lane), is_held) {
+                (Some(score), true) => *score = score.saturating_sub(1),
+                (Some(score), false) => *score = MAX_SCORE.min(*score + 2),
+                (None, true) => {}
+                (None, false) => _ = self.pull_scores.insert(range.lane, 2),
+            }
+        }
         // The ranges also hold the batches that the block has skipped.
         let byte_count = byte_count.max(contents.iter().map(|content| content.range.length as usize).sum());
         self.kept_bytes += byte_count;

@@ -104,7 +104,7 @@ impl Window {
             self.size =
                 self.size.saturating_add_signed(change.min(max_growth as i64)).clamp(self.min, self.max);
         } else if self.size > self.initial {
-            self.size -= self.size / DECAY_DIVISOR;
+            self.size = self.initial.max(self.size - self.size / DECAY_DIVISOR);
         }
     }
 }

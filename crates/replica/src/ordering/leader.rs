@@ -152,6 +152,7 @@ impl<S: Store> Replica<S> {
             );
             return Ok(selection);
         }
+        self.cutter.suspend_optimism(&self.list_stalling_owners(), timing.now_us);
         let limits = CutLimits {
             credit_bytes: self.pacing.get_credit_bytes(),
             optimistic_bytes: self.pacing.compute_limits().optimistic_bytes,

@@ -160,6 +160,8 @@ pub fn run_tail(options: &TailOptions) -> Result<TailReport, Violation> {
         });
     }
     cluster.check_statuses()?;
-    submissions.retain(|submission| injector.is_reachable(submission.node));
+    submissions.retain(|submission| {
+        injector.is_reachable(submission.node) && !options.noise.pausing_nodes.contains(&submission.node)
+    });
     Ok(TailReport::new(&cluster, &injector, &submissions, start_us + fault_ms * MILLISECOND_US))
 }

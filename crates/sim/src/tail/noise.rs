@@ -16,7 +16,7 @@ pub struct NoiseOptions {
     /// The mean number of pauses of each node in a minute. Their lengths have a Pareto distribution, up to 1 s.
     #[arg(long, default_value_t = Self::default().pauses_per_minute)]
     pub pauses_per_minute: f64,
-    /// The indexes of the only nodes that pause [default: all]
+    /// The indexes of the nodes that pause, whose own banks are then left out [default: all]
     #[arg(long, value_delimiter = ',')]
     pub pausing_nodes: Vec<NodeIndex>,
     #[arg(long, default_value_t = Self::default().min_pause_ms)]

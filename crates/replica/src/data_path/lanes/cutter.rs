@@ -132,6 +132,15 @@ impl Cutter {
         }
     }
 
+    /// The next block names only the acknowledged bytes of `owners`.
+    pub fn suspend_optimism(&mut self, owners: &[usize], now_us: u64) {
+        for &owner in owners {
+            if let Some(state) = self.states.get_mut(LaneId::new(owner, SizeClass::Small).get_index()) {
+                state.prompt_from_us = state.prompt_from_us.max(now_us + 1);
+            }
+        }
+    }
+
     /// The pause follows the current `limits`, which an outage distorts until further blocks correct them. It ends
     /// once no lane has had a range for a view timeout, since it then protects none.
     fn is_lane_paused(&self, index: usize, limits: &CutLimits, timing: &Timing) -> bool {

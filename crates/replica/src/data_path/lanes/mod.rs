@@ -352,6 +352,11 @@ impl Lanes {
         self.senders.get(SizeClass::Large as usize).map_or(0, |sender| sender.progress_us)
     }
 
+    /// Returns how much longer than another lane the own small one may be, because its uplink has room.
+    pub fn get_preferred_bytes(&self) -> u64 {
+        self.senders.first().map_or(0, Sender::get_preferred_bytes)
+    }
+
     pub fn get_window_bytes(&self, class: SizeClass) -> u64 {
         self.senders.get(class as usize).map_or(0, Sender::get_window_bytes)
     }

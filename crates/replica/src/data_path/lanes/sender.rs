@@ -13,6 +13,8 @@ use crate::{
 
 /// By class, the median queueing delay to the voters at which the window stops growing. Large batches yield.
 const TARGET_QUEUE_US: [u64; 2] = [14_000, 10_000];
+/// A handoff costs at least this much, so a lane whose uplink has a shorter queue keeps its owner's batches.
+const PREFERENCE_QUEUE_US: u64 = 4_000;
 const USUAL_INTERVAL_US: u64 = 20_000;
 const MIN_WINDOW_BYTES: u64 = 1 << 10;
 /// The least windows of all lanes of a class together. The controller shares a link unevenly and takes
@@ -55,6 +57,8 @@ pub(super) struct Sender {
     cursors: Vec<Cursor>,
     own_index: usize,
     window: Window,
+    /// How much longer than another lane this one may be before its owner hands off.
+    preference: Window,
     /// A quorum has received the lane up to here.
     quorum_end: u64,
     /// The value of `quorum_end` when the window was last adjusted.
@@ -79,6 +83,8 @@ impl Sender {
             own_index,
             window: Window::new(min_bytes, initial_bytes, quorums.compute_max_credit_bytes(0))
                 .with_ramp(class == SizeClass::Small),
+            preference: Window::new(MIN_WINDOW_BYTES, MIN_WINDOW_BYTES, quorums.compute_max_credit_bytes(0))
+                .with_ramp(true),
             quorum_end: start,
             counted_end: start,
             progress_us: 0,
@@ -105,12 +111,19 @@ impl Sender {
         self.window.get_size()
     }
 
+    pub fn get_preferred_bytes(&self) -> u64 {
+        self.preference.get_size() - MIN_WINDOW_BYTES
+    }
+
+    /// A batch far beyond the window takes several round trips, which no sample of the delay has covered yet.
     pub fn is_window_ramping(&self) -> bool {
         self.window.is_ramping()
+            && self.get_end().saturating_sub(self.quorum_end) <= self.window.get_size() * 3 / 2
     }
 
     pub fn set_max_window_bytes(&mut self, max_bytes: u64) {
         self.window.set_max(max_bytes);
+        self.preference.set_max(max_bytes);
     }
 
     pub fn adjust_window(&mut self, lane: &Lane, interval_us: u64, timing: &Timing) {
@@ -126,6 +139,16 @@ impl Sender {
         if self.get_end() - quorum_end >= self.window.get_size() {
             self.window.mark_full();
         }
+        if self.get_end() - lane.get_resolved_end() >= self.preference.get_size() {
+            self.preference.allow_growth(acknowledged_bytes);
+            self.preference.mark_full();
+        }
+        self.preference.adjust(
+            timing.now_us,
+            timing.round_trip_us,
+            timing.outbound_queue_us,
+            PREFERENCE_QUEUE_US,
+        );
         // A packet leaves once in each block interval, and its own bytes are no standing queue.
         let target_us =
             TARGET_QUEUE_US[self.class as usize] * interval_us.max(USUAL_INTERVAL_US) / USUAL_INTERVAL_US;

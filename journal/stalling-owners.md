@@ -1,0 +1,47 @@
+# Owners and carriers that stall or withhold
+
+**Problem.** An owner sends lane data to the leader at once, and to the others with its next vote. If it pauses in between, every voter waits for that range, and so do all later blocks.
+In every run on 31 machines, one to three hosts paused for 20 to 100 ms at a time ([where-time-goes.md](where-time-goes.md)). The largest bank also handed 77 to 85% of its batches to other lanes, those hosts' too, while its link was idle.
+
+Figures are simulated, in ms, at peak load on five sites, with four seeds of [tail runs](../docs/simulation.md#tail-runs).
+
+## Hosts that pause
+
+| Design | Three hosts pause three times a second, for 25 ms or more: the other banks' p99; longest wait | Every host pauses five times a second, for 3 ms or more: p99 |
+|---|---|---|
+| Before | 94-114; 135-229 | 85-88, and 157 in one seed |
+| No handoff to a stalling voter | 104-109; 135-137 | |
+| **Also no optimistic range of its lane** | 81-106; 87-135 | 84-85, and 144 |
+| The same, if one stall suffices | | 100-106, and 145: **worse**, because such a lane takes 45 ms longer for 3 s |
+| `lane_broadcast`, with or without the rule on ranges | 81-84; 87-90 | 84-86, and 144 |
+
+A stall is measured against the median time of the voters' last packets, so it needs no message, f liars cannot feign it for another, and a node's own pause marks nobody.
+The first two stalls of a host still delay the ledger. `lane_broadcast` covers those, but sends to all voters every 5 ms instead of once a block. In the prototype that cost 22% more processor time, for a p99 of 89 instead of 101. It stays off until separate machines confirm it.
+
+## The own lane first
+
+An origin handed off once its lane was 15 KiB longer than a near one, or 25 KiB longer than a far one. That fits 100 Mbit/s, and is 1 ms of a large bank's load at 100,000 batches/s.
+The margin is now a window that grows while the uplink's median queue is under 4 ms. The bytes of 100,000 batches/s on 2 Gbit/s, in the second second of one run:
+
+| | Handed off | p50 / p99 |
+|---|---|---|
+| Fixed margins | 63% | 98 / 157 |
+| The own lane's margin follows its queue | 36% | 83 / 117 |
+| The margin of far lanes follows the load too | 33% | 82 / 109 |
+
+On 100 Mbit/s, peak load and 92% from one bank are unchanged: 83 / 99 and 84 / 108.
+
+## Withheld ranges under running load
+
+Seven owners flood their lanes and omit seven correct voters. They acknowledge each other's lanes but do not vote, so each certificate needs the omitted voters' pulls.
+Those waited 20 ms for data that never came, and exhausted what their site's few sources would serve. The omitted voters fell behind, and handed their batches to the hostile lanes, which looked empty to them.
+
+| | p99 | Longest wait |
+|---|---|---|
+| Before | 464-1,165 | 1,010-2,551 |
+| A lane that had to be pulled is pulled after 4 ms, and gets no handoffs | 407-770 | 735-1,206 |
+| Sources serve 12 copies of the ledger's traffic in all, not 4 | 244-409 | 351-716 |
+
+Not built: counting only the acknowledgments of voters that vote in time. The omitted voters are late too, so the leader would be left without a quorum of them.
+
+With 12 copies a withholding owner could serve all pulls itself, so the leader never saw them and kept proposing its lane early: 100 pulls instead of under 10 in `a_lane_that_only_the_leader_gets_is_proposed_rarely`. A range is no longer pulled from its owner.
