@@ -14,7 +14,7 @@ use std::{
 use libtest_mimic::{Arguments, Trial};
 use meridel_client::{Client, get_unix_ms};
 use meridel_devnet::{Devnet, DevnetOptions};
-use meridel_node::{LogFormat, run_node};
+use meridel_node::{LogFormat, StageMode, run_node};
 use meridel_replica::{Interceptor, Now, Routed};
 use meridel_types::{
     BankId, DAY_MS, Date, Transfer,
@@ -49,6 +49,7 @@ fn list_tests() -> Vec<Trial> {
         empty_disk_votes_from_a_snapshot_and_fills_in_old_history,
         damaged_entries_are_fetched_from_peers,
         interceptor_decides_what_is_delivered,
+        every_stage_mode_votes_also_behind_an_interceptor,
         failed_start_reports_its_cause,
         disk_error_stops_the_node_with_its_cause,
         nodes_end_with_their_parent
@@ -219,6 +220,28 @@ fn interceptor_decides_what_is_delivered() {
     let has_traffic = |status: &NodeStatus| status.counters["peer_messages_received"] > 10;
     let status = devnet.get_node(3).wait_for_status(TIMEOUT, has_traffic).unwrap();
     assert_eq!((status.ledger_size, status.counters["peer_messages_sent"]), (0, 0));
+}
+
+fn every_stage_mode_votes_also_behind_an_interceptor() {
+    let (_directory, devnet) = create_devnet();
+    for (index, mode) in [StageMode::Threads, StageMode::Threads, StageMode::Inline].into_iter().enumerate() {
+        devnet.get_node(index).update_config(|config| config.stages = mode).unwrap();
+    }
+    devnet.get_node(1).set_extra_arguments(["--delay"]);
+    start_nodes(&devnet);
+    devnet.wait_until_ready(TIMEOUT).unwrap();
+    // The quorum needs each of the other three.
+    devnet.get_node(3).kill();
+    assert_eq!(submit_batch(&devnet, "first"), 0);
+    for index in [0, 2] {
+        let node = devnet.get_node(index);
+        let tasks = fs::read_dir(format!("/proc/{}/task", node.get_pid().unwrap())).unwrap();
+        let mut names = tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("comm")).ok());
+        assert_eq!(names.any(|name| name == "network\n"), index == 0);
+        assert!(node.stop().unwrap().unwrap().success());
+        node.start().unwrap();
+    }
+    assert_eq!(submit_batch(&devnet, "second"), 1);
 }
 
 fn failed_start_reports_its_cause() {
