@@ -32,9 +32,10 @@ The single file then had its receipt after 107 s, without a handoff; its copies 
 
 **Test.** `a_node_with_a_full_lane_hands_off_a_large_batch_only_if_no_lane_carries_it` fails without the fix.
 
-## Open: each of those nodes still sends it
+## Fixed: each of those nodes still sent it
 
-The copies yield to small batches, but go on after the first has committed, and later large batches wait behind them.
+The copies yielded to small batches, but went on after the first had committed, and later large batches waited behind them. A node could not simply wait while another lane carried the batch, since a lying or slower owner could then delay a bank by minutes.
 
-A node could wait while another lane carries the batch. But no node knows the rate of its own link before it sends, so a lying or merely slower owner could then delay a bank by minutes. I did not make that trade.
-`known_issue_each_node_that_a_client_asks_sends_a_large_batch_again` is expected to fail.
+**Fix.** Lanes [name such a batch by its hash](../large-batch-trees.md), and each voter downloads it once, from any of its owners. No node waits for another.
+
+**Test.** `the_nodes_that_a_client_asks_do_not_send_a_large_batch_again`, which was the known issue's test.

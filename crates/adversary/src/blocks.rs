@@ -44,6 +44,9 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::Staging(_)
         | Message::Status(_)
         | Message::LaneData(_)
+        | Message::LaneReference(_)
+        | Message::ChunkRequest(_)
+        | Message::Chunks(_)
         | Message::Acknowledgments(_)
         | Message::Handoff { .. }
         | Message::PullRequest(_)

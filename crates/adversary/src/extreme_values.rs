@@ -4,8 +4,9 @@
 use std::sync::Arc;
 
 use meridel_replica::{
-    Cut, CutPreview, Interceptor, LaneData, LaneRange, Message, Now, Progress, Proposal, PullRequest,
-    Relayed, Routed, SizeClass, SnapshotRequest, StagedProposal, StagingMessage, Status, SyncResponse, Work,
+    Cut, CutPreview, Interceptor, LaneData, LaneRange, LaneReference, Message, Now, Progress, Proposal,
+    PullRequest, Relayed, Routed, SizeClass, SnapshotRequest, StagedProposal, StagingMessage, Status,
+    SyncResponse, Work,
 };
 use meridel_types::{
     AggregateSignature, Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate,
@@ -302,6 +303,22 @@ impl ExtremeValues {
             }
             Message::Status(status) => self.mutate_status(status),
             Message::LaneData(data) => self.mutate_lane_data(Arc::make_mut(data)),
+            Message::LaneReference(reference) if self.context.random.random_bool(0.25) => {
+                reference.id.length =
+                    self.context.random.random::<u32>() >> self.context.random.random_range(0..20)
+            }
+            Message::LaneReference(LaneReference { epoch, start, min_bytes_per_s, .. }) => {
+                self.mutate_fields(&mut [epoch, start, min_bytes_per_s])
+            }
+            Message::ChunkRequest(request) => {
+                request.offset =
+                    [0, 1, request.offset << 1, u32::MAX][self.context.random.random_range(0..4)];
+                request.is_restart = self.context.random.random();
+            }
+            Message::Chunks(chunks) => match self.context.random.random_range(0..2) {
+                0 => Arc::make_mut(chunks).offset = u32::MAX << self.context.random.random_range(0..32),
+                _ => self.mutate_sequence(&mut Arc::make_mut(chunks).bytes, |_, byte| *byte = !*byte),
+            },
             Message::Acknowledgments(acknowledgments) => {
                 let acknowledgments = Arc::make_mut(acknowledgments);
                 match self.context.random.random_range(0..6) {

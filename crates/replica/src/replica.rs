@@ -13,7 +13,7 @@ use crate::{
         admission::Admission,
         carrier::Carrier,
         inline_work::InlineWork,
-        lanes::{Continuity, Cutter, Lanes, Quorums},
+        lanes::{Continuity, Cutter, Forwarding, Lanes, Quorums},
         outbox::Outbox,
         pacing::Pacing,
         packets::Packets,
@@ -73,6 +73,7 @@ pub struct Replica<S> {
     pub(crate) lanes: Lanes,
     pub(crate) continuity: Continuity,
     pub(crate) cutter: Cutter,
+    pub(crate) forwarding: Forwarding,
     pub(crate) pulls: Pulls,
     pub(crate) staging: Staging,
     pub(crate) inline_work: InlineWork,
@@ -123,6 +124,7 @@ impl<S: Store> Replica<S> {
             continuity: Continuity::default(),
             cutter: Cutter::new(&lanes),
             lanes,
+            forwarding: Forwarding::default(),
             pulls: Pulls::new(quorums),
             staging: Staging::default(),
             inline_work: InlineWork::default(),
@@ -321,6 +323,9 @@ impl<S: Store> Replica<S> {
             Message::CutPreview(preview) => self.handle_preview(sender, preview),
             Message::Status(status) => self.handle_status(sender, status),
             Message::LaneData(data) => self.handle_lane_data(sender, data),
+            Message::LaneReference(reference) => self.handle_lane_reference(sender, reference),
+            Message::ChunkRequest(request) => self.handle_chunk_request(sender, request),
+            Message::Chunks(chunks) => self.handle_chunks(sender, chunks),
             Message::Acknowledgments(acknowledgments) => self.handle_acknowledgments(sender, acknowledgments),
             Message::Staging(message) => self.handle_staging_message(sender, message)?,
             Message::StagedProposal(staged) => return self.handle_staged_proposal(sender, staged),
@@ -374,6 +379,7 @@ impl<S: Store> Replica<S> {
         }
         self.admit_submissions()?;
         self.submit_read_marker();
+        self.run_timed_step(Timer::Chunks, |replica| Ok(replica.forward_chunks()))?;
         self.verify_lane_data();
         self.advance_consensus()?;
         if self.timers.has_expired(Timer::Tick, self.now.monotonic_us) {

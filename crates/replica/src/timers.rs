@@ -17,6 +17,7 @@ pub(crate) enum Timer {
     Pulls,
     Aggregates,
     Bulk,
+    Chunks,
     /// Must stay the last, because it gives the size of the table.
     Packets,
 }

@@ -1,6 +1,6 @@
 //! One readable line for each simulated event.
 
-use meridel_replica::{LaneRange, LaneStatus, Message, Progress, Work};
+use meridel_replica::{ChunkRequest, LaneRange, LaneReference, LaneStatus, Message, Progress, Work};
 use meridel_types::{
     Certificate, Hash, Header, Item, SignedBatch,
     api::{Request, Response},
@@ -139,6 +139,19 @@ pub fn describe_message(message: &Message) -> String {
             data.bytes.len(),
             data.prefix_hash.map(abbreviate)
         ),
+        Message::LaneReference(LaneReference { start, id, min_bytes_per_s, is_delayed, .. }) => {
+            format!(
+                "LaneReference {start}+{} {} {min_bytes_per_s} B/s is_delayed={is_delayed}",
+                id.length,
+                abbreviate(id.hash)
+            )
+        }
+        Message::ChunkRequest(ChunkRequest { id, offset, is_restart, .. }) => {
+            format!("ChunkRequest {} {offset} is_restart={is_restart}", abbreviate(id.hash))
+        }
+        Message::Chunks(chunks) => {
+            format!("Chunks {} {}+{}", abbreviate(chunks.id.hash), chunks.offset, chunks.bytes.len())
+        }
         Message::Status(status) => {
             let describe_lane = |lane: &LaneStatus| {
                 format!(

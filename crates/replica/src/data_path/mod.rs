@@ -16,6 +16,7 @@ pub(crate) mod outbox;
 pub(crate) mod pacing;
 pub(crate) mod packets;
 pub(crate) mod pulls;
+mod references;
 mod selection;
 pub(crate) mod staging;
 pub(crate) mod timing;
@@ -116,8 +117,13 @@ impl<S: Store> Replica<S> {
 
     /// Returns true for a message of an earlier epoch that concerns lanes which have continued.
     pub(crate) fn is_for_continued_lanes(&self, message: &Message) -> bool {
-        matches!(message, Message::LaneData(_) | Message::Handoff { .. } | Message::Acknowledgments(_))
-            && message.get_epoch().is_some_and(|epoch| self.continuity.includes_epoch(epoch))
+        matches!(
+            message,
+            Message::LaneData(_)
+                | Message::LaneReference(_)
+                | Message::Handoff { .. }
+                | Message::Acknowledgments(_)
+        ) && message.get_epoch().is_some_and(|epoch| self.continuity.includes_epoch(epoch))
     }
 
     /// Runs when a closing block of the current view has been stored.
@@ -159,6 +165,7 @@ impl<S: Store> Replica<S> {
         self.review_data_path();
         self.packets.reset_path(bank);
         self.bulk.drop_messages(bank);
+        self.forwarding.reset_peer(bank);
         self.handle_staging_connection(bank, is_connected);
         self.outbox.repeat_placements(|carrier| carrier == bank, self.now.monotonic_us);
         if let Some(voter) = self.find_voter(bank) {
@@ -526,6 +533,7 @@ impl<S: Store> Replica<S> {
             let recipients = voters.into_iter().map(|voter| self.epoch.get_bank(voter as _)).collect();
             self.send_message(recipients, Message::LaneData(data));
         }
+        self.send_references();
         // A status ends its packet, so that its delay includes the packet's own bytes and its echo covers them.
         for (recipient, status) in statuses {
             let status = Status { epoch, lanes: self.build_lane_statuses(recipient), ..status };

@@ -330,9 +330,13 @@ impl Pulls {
                 deadline_us = deadline_us.min(due_us);
                 continue;
             }
-            let absent = block
-                .list_absent_ranges(lanes)
-                .filter(|range| !block.needs_whole && !lanes.is_verifying(range));
+            // The end of a download follows the quorum's closely, unless its owner withholds it.
+            let awaits_downloads = now_us < block.known_us.unwrap_or(0) + timing.timeout_us / 2;
+            let absent = block.list_absent_ranges(lanes).filter(|range| {
+                !(block.needs_whole
+                    || lanes.is_verifying(range)
+                    || awaits_downloads && lanes.is_downloading(range))
+            });
             let ranges = Vec::from_iter(absent.copied());
             if ranges.is_empty() && !block.needs_whole {
                 continue;

@@ -1,5 +1,6 @@
 //! The messages between nodes. The transport authenticates the sender; nothing else is trusted.
 
+mod forwarding;
 mod lanes;
 mod staging;
 mod varint;
@@ -14,6 +15,7 @@ use meridel_types::{
     VoteSignature, api::MemberState, merkle::Frontier,
 };
 
+pub use forwarding::*;
 pub use lanes::*;
 pub use staging::*;
 
@@ -378,6 +380,9 @@ pub enum Message {
         epoch: u64,
         view: u64,
     },
+    LaneReference(LaneReference),
+    ChunkRequest(ChunkRequest),
+    Chunks(Arc<Chunks>),
 }
 
 impl From<StagingMessage> for Message {
@@ -405,6 +410,7 @@ impl Message {
             Self::Cut(cut) => Some(cut.proposal.header.epoch),
             Self::StagedProposal(staged) => Some(staged.proposal.header.epoch),
             Self::LaneData(data) => Some(data.epoch),
+            Self::LaneReference(reference) => Some(reference.epoch),
             Self::Acknowledgments(acknowledgments) => Some(acknowledgments.epoch),
             _ => None,
         }
@@ -422,6 +428,7 @@ impl Message {
             Self::Proposal(_)
             | Self::StagedProposal(_)
             | Self::PullResponse(_)
+            | Self::Chunks(_)
             | Self::SyncResponse(_)
             | Self::EntryResponse(_)
             | Self::RepairResponse { .. }

@@ -163,7 +163,12 @@ impl<S: Store> Replica<S> {
         let voter = if self.uses_relays() {
             self.choose_source_among_relays(voters)
         } else {
-            self.draw_bank(&voters)
+            // A voter that has failed is asked again only after all others, so each liar costs one timeout.
+            let get_backoff_us = |bank: &BankId| self.peers.by_bank[bank].sync_backoff.until_us;
+            let min_us = voters.iter().map(get_backoff_us).min();
+            self.draw_bank(&Vec::from_iter(
+                voters.iter().copied().filter(|bank| Some(get_backoff_us(bank)) == min_us),
+            ))
         };
         let observer =
             || self.draw_bank(if now_us >= self.catch_up.next_observer_us { &observers } else { &[] });

@@ -142,6 +142,9 @@ impl Checker {
             | Message::Staging(_)
             | Message::Status(_)
             | Message::LaneData(_)
+            | Message::LaneReference(_)
+            | Message::ChunkRequest(_)
+            | Message::Chunks(_)
             | Message::Acknowledgments(_)
             | Message::Handoff { .. }
             | Message::CutPreview(_)
@@ -252,6 +255,9 @@ impl Checker {
             | Message::Staging(_)
             | Message::Status(_)
             | Message::LaneData(_)
+            | Message::LaneReference(_)
+            | Message::ChunkRequest(_)
+            | Message::Chunks(_)
             | Message::Acknowledgments(_)
             | Message::Handoff { .. }
             | Message::CutPreview(_)

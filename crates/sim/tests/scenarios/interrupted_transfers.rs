@@ -27,6 +27,7 @@ fn a_lane_continues_after_a_reconnection_where_its_receiver_is() -> TestResult {
     cluster.set_partition(&[owner], false);
     let sent_bytes = cluster.sum_messages(move |envelope| match &envelope.message {
         Message::LaneData(data) if envelope.recipient == receiver => data.bytes.len(),
+        Message::Chunks(chunks) if envelope.recipient == receiver => chunks.bytes.len(),
         _ => 0,
     });
     cluster.wait_until("the batch commits", |cluster| cluster.get_ledger_size() == 1)?;

@@ -16,6 +16,7 @@ fn sum_payload_bytes(cluster: &mut Cluster, recipients: Vec<NodeIndex>) -> Rc<Ce
     cluster.sum_messages(move |envelope| match &envelope.message {
         _ if !recipients.contains(&envelope.recipient) => 0,
         Message::LaneData(data) => data.bytes.len(),
+        Message::Chunks(chunks) => chunks.bytes.len(),
         Message::Cut(cut) => cut.proposal.payload.items.iter().map(|item| encode(item).len()).sum(),
         Message::Proposal(_)
         | Message::Handoff { .. }

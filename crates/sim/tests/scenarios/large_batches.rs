@@ -55,7 +55,7 @@ fn a_large_batch_through_two_nodes_gets_neither_throttled() -> TestResult {
         cluster.run_for(20 * MILLISECOND_US)?;
     }
     cluster.settle()?;
-    assert!(cluster.get_usage(leader).downlink_bytes > 3 << 20, "the leader got only one copy");
+    assert!(cluster.sum_counter("skipped_batches") > 0, "only one lane has carried the batch");
     assert_eq!(cluster.get_status(leader).counters.get("throttled_peers"), None);
     Ok(())
 }
@@ -256,14 +256,14 @@ fn a_node_with_a_full_lane_hands_off_a_large_batch_only_if_no_lane_carries_it() 
 
 /// A client asks further nodes after at most 4 s. See journal/bugs/large-batch-copies.md.
 #[test]
-#[should_panic(expected = "copies of one batch")]
-fn known_issue_each_node_that_a_client_asks_sends_a_large_batch_again() {
+fn the_nodes_that_a_client_asks_do_not_send_a_large_batch_again() {
     let config = ClusterConfig { capacity: Capacity::new(Some(1)), ..ClusterConfig::new(7, 2) };
     let mut cluster = start_default_cluster(config, &[]).unwrap();
     let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
     let item = build_padding_batch(&cluster, followers[0], "large", MAX_TRANSFER_COUNT / 4);
     let received_bytes = cluster.sum_messages(move |envelope| match &envelope.message {
         Message::LaneData(data) if envelope.recipient == leader => data.bytes.len(),
+        Message::Chunks(chunks) if envelope.recipient == leader => chunks.bytes.len(),
         _ => 0,
     });
     let operation = cluster.submit_item(followers[0], item.clone());
@@ -271,7 +271,7 @@ fn known_issue_each_node_that_a_client_asks_sends_a_large_batch_again() {
     followers[1..3].iter().for_each(|&node| _ = cluster.submit_item(node, item.clone()));
     cluster.wait_for_receipts(&[operation], 200 * SECOND_US).unwrap();
     let copy_count = received_bytes.get() / item.compute_encoded_length();
-    assert!(copy_count < 2, "the leader has received {copy_count} copies of one batch");
+    assert!(copy_count == 1, "the leader has received {copy_count} copies of one batch");
 }
 
 /// See journal/bugs/large-window-collapse.md.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use meridel_types::{Hash, SignedBatch};
 
+use super::references::References;
 use crate::LaneData;
 
 pub(super) const LENGTH_PREFIX_BYTES: usize = 4;
@@ -56,6 +57,7 @@ pub(super) struct Lane {
     ordered_end: u64,
     /// No block that this node has yet to rebuild needs the bytes up to here.
     used_end: u64,
+    pub references: References,
     /// A block that this node has skipped may have used the bytes up to here.
     skipped_end: u64,
 }
@@ -74,6 +76,7 @@ impl Lane {
             committed: start..start,
             ordered_end: start,
             used_end: start,
+            references: References::default(),
             skipped_end: start,
         }
     }
@@ -100,6 +103,10 @@ impl Lane {
 
     pub fn get_received_end(&self) -> u64 {
         self.received_end
+    }
+
+    pub fn get_used_end(&self) -> u64 {
+        self.used_end
     }
 
     pub fn get_verified_hash(&self) -> Hash {

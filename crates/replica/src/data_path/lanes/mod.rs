@@ -5,8 +5,11 @@
 mod assembly;
 mod continuity;
 mod cutter;
+mod forwarding;
 mod lane;
 mod parking;
+mod referenced;
+mod references;
 mod sender;
 #[cfg(test)]
 mod tests;
@@ -17,11 +20,13 @@ use std::{collections::BTreeMap, sync::Arc};
 pub(crate) use assembly::{Assembly, Skip, assemble_block};
 pub(crate) use continuity::{Continuity, VoterMap};
 pub(crate) use cutter::{CutLimits, Cutter, compute_metering_us};
+pub(crate) use forwarding::{Content, Demand, ForgedChunks, Forwarding, Sources};
 use lane::{Lane, Record};
 pub use lane::{compute_checksum, extend_hash};
 use meridel_ledger::{Ledger, Unorderable, Wait};
 use meridel_types::{BatchKey, Hash, Membership, SignedBatch};
 use parking::Parking;
+pub(crate) use referenced::DueReference;
 use sender::Sender;
 use verification::Slice;
 pub(crate) use verification::find_forged_batches;
@@ -238,7 +243,7 @@ impl Lanes {
             return (0, 0);
         };
         if let Some(prefix_hash) = data.prefix_hash.filter(|hash| lane.find_hash(data.start) != Some(*hash)) {
-            abandoned_bytes = lane.count_unused_bytes();
+            abandoned_bytes = lane.count_unused_bytes() + lane.references.count_waiting_bytes();
             if abandoned_bytes > 0 && self.replaced.contains_key(&index) {
                 return (0, 0);
             }
@@ -372,7 +377,8 @@ impl Lanes {
     /// Returns true if the send window and `credit_bytes` allow one more batch in the own lane.
     pub fn has_capacity(&self, class: SizeClass, credit_bytes: u64) -> bool {
         self.list_own_lanes().nth(class as usize).is_some_and(|(sender, lane)| {
-            let max_end = (sender.get_quorum_end(lane) + sender.get_window_bytes())
+            let max_end = sender
+                .compute_window_end(lane)
                 .min(lane.get_ordered_end() + credit_bytes.max(MIN_CREDIT_BYTES))
                 .min(lane.get_start() + UNRESOLVED_CREDIT_COUNT * self.max_credit_bytes);
             lane.get_received_end() < max_end
@@ -382,7 +388,7 @@ impl Lanes {
     /// `batch` must be verified.
     pub fn append_batch(&mut self, batch: SignedBatch, now_us: u64) {
         if let Some((sender, lane)) = self.list_own_lanes_mut().nth(SizeClass::from_batch(&batch) as usize) {
-            sender.append_batch(&batch, lane);
+            sender.append_batch(&batch, lane, now_us);
             lane.append_batch(batch, now_us);
         }
     }
@@ -417,7 +423,10 @@ impl Lanes {
             for &voter in voters {
                 if let Some(positions) = sender.find_sendable(voter, lane) {
                     let prefix_hash = sender.record_sent(voter, &positions, lane, now_us);
-                    groups.entry((positions.start, positions.end, prefix_hash)).or_default().push(voter);
+                    let end = sender.queue_references(voter, &positions);
+                    if positions.start < end || prefix_hash.is_some() {
+                        groups.entry((positions.start, end, prefix_hash)).or_default().push(voter);
+                    }
                 }
             }
             messages.extend(groups.into_iter().map(|((start, end, prefix_hash), recipients)| {
@@ -515,6 +524,12 @@ impl Lanes {
 
     /// Runs when a cut arrives, so that the own data that it names leaves whatever the window.
     pub fn record_cut(&mut self, ranges: &[LaneRange]) {
+        for range in ranges {
+            self.lanes
+                .get_mut(range.lane.get_index())
+                .into_iter()
+                .for_each(|lane| lane.references.record_named(range.get_end()));
+        }
         for range in ranges.iter().filter(|range| usize::from(range.lane.owner) == self.own_index) {
             self.senders
                 .get_mut(range.lane.class as usize)

@@ -2,9 +2,13 @@
 
 use meridel_types::{Hash, SignedBatch};
 
-use super::{Quorums, VoterMap, lane::Lane};
+use super::{
+    Forwarding, Quorums, VoterMap,
+    lane::Lane,
+    referenced::{DueReference, ReferencedBatches},
+};
 use crate::{
-    LaneData, LaneStatus, SizeClass,
+    LaneData, LaneStatus, MAX_DIRECT_BATCH_BYTES, SizeClass,
     data_path::{
         timing::{Timing, select_reached_value},
         window::Window,
@@ -53,6 +57,7 @@ pub(super) struct Sender {
     /// The encoding of the lane from `bytes_start` on.
     bytes: Vec<u8>,
     bytes_start: u64,
+    referenced: ReferencedBatches,
     /// By voter index. The own one is unused.
     cursors: Vec<Cursor>,
     own_index: usize,
@@ -79,6 +84,7 @@ impl Sender {
             class,
             bytes: Vec::new(),
             bytes_start: start,
+            referenced: ReferencedBatches::default(),
             cursors: vec![Cursor::default(); quorums.voter_count],
             own_index,
             window: Window::new(min_bytes, initial_bytes, quorums.compute_max_credit_bytes(0))
@@ -107,6 +113,12 @@ impl Sender {
         self.quorum_end.max(lane.get_resolved_end())
     }
 
+    /// Returns the position below which the window allows a further batch to start.
+    pub fn compute_window_end(&self, lane: &Lane) -> u64 {
+        let direct_bytes = self.referenced.count_direct_bytes(self.get_quorum_end(lane), self.get_end());
+        self.get_end() + self.window.get_size() - direct_bytes
+    }
+
     pub fn get_window_bytes(&self) -> u64 {
         self.window.get_size()
     }
@@ -129,11 +141,13 @@ impl Sender {
     pub fn adjust_window(&mut self, lane: &Lane, interval_us: u64, timing: &Timing) {
         // Only acknowledged bytes say anything about the delay at this size.
         let quorum_end = self.get_quorum_end(lane);
-        let acknowledged_bytes = quorum_end - std::mem::replace(&mut self.counted_end, quorum_end);
-        if acknowledged_bytes > 0 {
+        let counted_end = std::mem::replace(&mut self.counted_end, quorum_end);
+        let acknowledged_bytes = self.referenced.count_direct_bytes(counted_end, quorum_end);
+        if quorum_end > counted_end {
             self.progress_us = timing.now_us;
         }
-        if 2 * (self.get_end() - quorum_end + acknowledged_bytes) >= self.window.get_size() {
+        self.referenced.drop_through(lane.get_start());
+        if 2 * self.referenced.count_direct_bytes(counted_end, self.get_end()) >= self.window.get_size() {
             self.window.allow_growth(acknowledged_bytes);
         }
         if self.get_end() - quorum_end >= self.window.get_size() {
@@ -155,13 +169,17 @@ impl Sender {
         self.window.adjust(timing.now_us, timing.round_trip_us, timing.outbound_queue_us, target_us);
     }
 
-    pub fn append_batch(&mut self, batch: &SignedBatch, lane: &Lane) {
+    pub fn append_batch(&mut self, batch: &SignedBatch, lane: &Lane, now_us: u64) {
         let unused_bytes = (lane.get_start() - self.bytes_start) as usize;
         if 2 * unused_bytes >= self.bytes.len() {
             self.bytes.drain(..unused_bytes);
             self.bytes_start = lane.get_start();
         }
+        let (start, offset) = (self.get_end(), self.bytes.len());
         borsh::to_writer(&mut self.bytes, batch).expect("a batch has fewer than 2^32 bytes");
+        if batch.get_encoded_length() > MAX_DIRECT_BATCH_BYTES {
+            self.referenced.push_batch(start, self.bytes[offset..].to_vec(), now_us);
+        }
     }
 
     pub fn record_named(&mut self, end: u64) {
@@ -226,14 +244,20 @@ impl Sender {
             Some(sent_end) if cursor.received_end < sent_end => return None,
             _ => (lane.get_start(), lane.get_start()),
         };
+        let direct_end = match self.referenced.find_run(base) {
+            // A status that lacks their bytes rewinds the cursor, which repeats the references. The peer can take
+            // later direct bytes only once it holds these.
+            Some(run) if start >= run.start => return (start < run.end).then_some(start..run.end),
+            Some(run) => run.start,
+            None => self.get_end(),
+        };
         let mut window_end = base.min(self.get_quorum_end(lane)) + window_bytes;
         if self.class == SizeClass::Large {
             window_end =
                 window_end.min(start + MIN_WINDOW_BYTES.max(window_bytes / LARGE_PACKETS_PER_WINDOW));
         }
         let max_end = base + MIN_IN_FLIGHT_BYTES.max(MAX_WINDOWS_IN_FLIGHT * window_bytes);
-        let end =
-            window_end.max(self.named_end).min(max_end).min(self.get_end()).min(start + MAX_MESSAGE_BYTES);
+        let end = window_end.max(self.named_end).min(max_end).min(direct_end).min(start + MAX_MESSAGE_BYTES);
         (start < end).then_some(start..end)
     }
 
@@ -254,6 +278,22 @@ impl Sender {
             cursor.marker = Some((positions.end, now_us));
         }
         lane.find_hash(positions.start).filter(|_| !is_continuation)
+    }
+
+    /// Notes that `voter` needs the references of `positions`, and returns the end of the direct bytes there.
+    pub fn queue_references(&mut self, voter: usize, positions: &std::ops::Range<u64>) -> u64 {
+        if self.referenced.queue_recipient(voter, positions) { positions.start } else { positions.end }
+    }
+
+    pub fn take_references(
+        &mut self,
+        forwarding: &Forwarding,
+        quorum: usize,
+        now_us: u64,
+    ) -> Vec<DueReference> {
+        self.referenced.backdate_batches(|id| forwarding.find_start_us(id));
+        let others = self.cursors.iter().enumerate().filter(|(voter, _)| *voter != self.own_index);
+        self.referenced.take_due(others.map(|(_, cursor)| cursor.received_end), quorum - 1, now_us)
     }
 
     pub fn build_data(

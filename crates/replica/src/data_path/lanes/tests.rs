@@ -270,7 +270,7 @@ fn the_send_window_follows_a_quorum_unless_a_cut_names_the_data() {
         (&[1, 2], false, true),
         (&[], true, true),
     ] {
-        let mut owner = build_owner(&build_batches("a", 10_000));
+        let mut owner = build_owner(&build_batches("a", 2_000));
         let (start, window_bytes) =
             (get_lane(&owner, SizeClass::Large).get_start(), owner.get_window_bytes(SizeClass::Large));
         for _ in 0..4 {
