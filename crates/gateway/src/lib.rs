@@ -64,7 +64,7 @@ use crate::{
     submitter::Submitter,
 };
 
-const WORKER_THREAD_COUNT: usize = 4;
+const WORKER_THREAD_COUNT: usize = 6;
 /// Parsing takes several times the size of a file in memory.
 const MAX_PARSER_COUNT: usize = 4;
 /// Longer than that of the usual load balancers, which answer 502 if the server closes a connection that they reuse.

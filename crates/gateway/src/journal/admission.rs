@@ -25,6 +25,12 @@ use crate::{
     token_limits::TokenLimits,
 };
 
+/// Bounds the admissions of one priority in the journal's queue, in transfers. Under overload, the checks and the
+/// results of accepted payments would otherwise wait behind seconds of new messages, and so would urgent ones.
+pub(super) const MAX_QUEUED_WEIGHT: usize = 4096;
+/// A message costs as much as this many further transfers.
+const MESSAGE_WEIGHT: usize = 7;
+
 pub(crate) enum Admission {
     Accepted(StoredPayment),
     /// The journal holds this payment from an earlier call.
@@ -63,8 +69,14 @@ impl Journal {
         callback: impl FnOnce(Admission) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let identity = payment.compute_identity();
-        let new = NewPayment::new(&payment, &identity);
-        let admit = move |records: Records| admit_payment(records, payment, &identity, new, terms);
+        let new = terms.allows_new.then(|| NewPayment::new(&payment, &identity));
+        let weight = (payment.batch.transfers.len() + MESSAGE_WEIGHT).min(MAX_QUEUED_WEIGHT);
+        let semaphore = Arc::clone(&self.admission_permits[payment.priority as usize]);
+        let permit = semaphore.acquire_many_owned(weight as u32).await;
+        let admit = move |records: Records| {
+            drop(permit);
+            admit_payment(records, payment, &identity, new, terms)
+        };
         self.database.run_with_callback(admit, callback).await
     }
 }
@@ -90,7 +102,7 @@ fn admit_payment(
     records: Records,
     mut payment: Arc<Payment>,
     identity: &Identity,
-    mut new: NewPayment,
+    mut new: Option<NewPayment>,
     terms: AdmissionTerms,
 ) -> Result<Admission> {
     let AdmissionTerms {
@@ -173,7 +185,7 @@ fn admit_payment(
         // The first copy came through another client, so this one moves no money and is not charged.
         Classification::Retry(KnownBatch { status: Status::Ordered { .. }, .. }) => {
             Arc::make_mut(&mut payment).origin.iter_mut().for_each(|origin| origin.is_charged = false);
-            new = NewPayment::new(&payment, identity);
+            new = None;
         }
         _ => {
             if let Err(cause) = charge_token(records, &payment, &limits)? {
@@ -184,6 +196,7 @@ fn admit_payment(
     refused
         .iter()
         .try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id).map(drop))?;
+    let new = new.unwrap_or_else(|| NewPayment::new(&payment, identity));
     let sequence = new.insert(records, &payment, expiry)?;
     match payment.delivery {
         Some(_) => insert_request(records, sequence, &request)?,

@@ -42,7 +42,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meridel_client::{Client, Verifier};
 use meridel_types::BankId;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Semaphore, watch};
 
 pub(crate) use self::{
     admission::{Admission, AdmissionTerms},
@@ -71,6 +71,8 @@ const JOURNAL_VERSION: u32 = 5;
 pub struct Journal {
     database: Database,
     client: Client,
+    /// By priority.
+    admission_permits: [Arc<Semaphore>; 2],
     scan_lock: Arc<Mutex<()>>,
     scans: watch::Sender<history::ScanState>,
 }
@@ -122,6 +124,7 @@ impl Journal {
             Self {
                 database,
                 client: client.clone(),
+                admission_permits: [admission::MAX_QUEUED_WEIGHT; 2].map(Semaphore::new).map(Arc::new),
                 scan_lock: Arc::default(),
                 scans: watch::Sender::default(),
             },
