@@ -5,6 +5,8 @@
 The ledger recognises a repeated batch id, but not a repeated UETR. The gateway must remember both across crashes,
 for months, without holding them in memory.
 
+The B-tree and its linked checksums have since been [replaced](gateway-store.md).
+
 ## Choices
 
 - **SQLite** with a write-ahead log, full syncs and group commit. One transaction covers the payment and its UETRs,

@@ -852,8 +852,8 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
-    use meridel_iso20022::OriginalMessage;
-    use meridel_types::testing::TestConsortium;
+    use meridel_iso20022::{OriginalMessage, SettlementWindow};
+    use meridel_types::{DAY_MS, Date, testing::TestConsortium};
 
     use super::*;
     use crate::{journal::StoredPayment, result::Refusal};
@@ -1047,6 +1047,94 @@ mod tests {
                 queue.repeat_attempt(1);
                 assert_eq!(list_sequences(&mut queue, 5), [3, 0, 1, 2]);
             }
+        }
+    }
+
+    /// Queues a payment whose value date is `day`, at ledger time 0.
+    fn insert_dated_payment(queue: &mut Queue, sequence: u64, day: u16) {
+        let mut payment = Payment::clone(&build_queue(&[Priority::Normal]).slots[&0].candidate.payment);
+        payment.batch.date = Date(day);
+        payment.window = SettlementWindow::from_value_date(Date(day), &Default::default());
+        let stored = StoredPayment { sequence, payment: Arc::new(payment), result: None };
+        let pending = PendingPayment {
+            stored,
+            expiry: None,
+            may_be_signed: false,
+            is_suspended: false,
+            has_withdrawal_request: false,
+        };
+        queue.insert_payment(pending, None, 0);
+    }
+
+    #[test]
+    fn payments_that_are_not_due_delay_no_later_one() {
+        const EARLY_COUNT: u64 = 7000;
+        let (mut queue, early) = (Queue::default(), {
+            let mut queue = Queue::default();
+            insert_dated_payment(&mut queue, 0, 1);
+            queue.find_payment(0).unwrap()
+        });
+        for sequence in 0..EARLY_COUNT {
+            let stored = StoredPayment { sequence, payment: Arc::clone(&early), result: None };
+            let pending = PendingPayment {
+                stored,
+                expiry: None,
+                may_be_signed: true,
+                is_suspended: false,
+                has_withdrawal_request: false,
+            };
+            queue.insert_payment(pending, None, 0);
+        }
+        insert_dated_payment(&mut queue, EARLY_COUNT, 0);
+        let sequences = list_sequences(&mut queue, 0);
+        assert_eq!(sequences[..2], [EARLY_COUNT, 0]);
+        assert!(sequences.len() < 1000);
+        // Once they are due, they keep their order, and the bytes in flight bound them.
+        let sequences = list_sequences(&mut queue, DAY_MS);
+        assert!(sequences.len() > 5000 && sequences.iter().copied().eq(0..sequences.len() as u64));
+        assert!(sequences.len() < EARLY_COUNT as usize);
+    }
+
+    #[test]
+    fn payment_is_ordinary_only_if_nothing_before_it_may_be_due() {
+        const NEAR_MS: u64 = DAY_MS - TIME_MARGIN_MS;
+        type Change = fn(&mut Queue);
+        let hold: Change =
+            |queue| queue.hold_payment(&queue.slots[&0].candidate.clone(), build_hold(DAY_MS, false), "");
+        let suspend: Change = |queue| {
+            queue.hold_payment(&queue.slots[&0].candidate.clone(), build_hold(u64::MAX, false), "");
+            suspend_payment(queue, 0);
+        };
+        let fail: Change = |queue| {
+            queue.start_submission(0);
+            queue.start_backoff(0, &Failure::StaleCheck);
+        };
+        // The first payment is for `day`. The second has no times.
+        let cases: [(u16, Change, u64, &[u64]); 11] = [
+            (0, |_| {}, 0, &[0, 1]),
+            (0, |_| {}, NEAR_MS, &[]),
+            (0, |queue| queue.require_read(0), 0, &[]),
+            (0, |queue| drop(queue.start_ordinary_submission(0)), 0, &[1]),
+            (0, fail, 0, &[]),
+            (1, |_| {}, NEAR_MS - 1, &[1]),
+            (1, |_| {}, NEAR_MS, &[]),
+            (1, hold, NEAR_MS - 1, &[1]),
+            (1, hold, NEAR_MS, &[]),
+            (1, suspend, NEAR_MS - 1, &[1]),
+            (1, suspend, NEAR_MS, &[]),
+        ];
+        for (index, (day, change, time_ms, expected)) in cases.into_iter().enumerate() {
+            let mut queue = Queue::default();
+            insert_dated_payment(&mut queue, 0, day);
+            insert_dated_payment(&mut queue, 1, 0);
+            queue.update_slot(1, |slot| {
+                Arc::make_mut(&mut slot.candidate.payment).window = Default::default()
+            });
+            change(&mut queue);
+            queue.update_barriers(time_ms);
+            list_sequences(&mut queue, time_ms);
+            let sequences = queue.list_ordinary_candidates().into_iter().map(|candidate| candidate.sequence);
+            assert_eq!(Vec::from_iter(sequences), expected, "case {index}");
         }
     }
 }

@@ -99,3 +99,25 @@ impl BorshSerialize for KeyList<'_> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{super::records::run_with_records, *};
+
+    #[test]
+    fn operation_ends_with_the_batch_that_reaches_its_number_of_keys() {
+        run_with_records(|records| {
+            for time_ms in 1..=3u64 {
+                let mut prepared = PreparedRecords::default();
+                (0..PRUNED_PER_OPERATION as u64)
+                    .for_each(|index| prepared.add_record(&Table::Entries.build_number_key(index, &[]), &()));
+                put_until(records, Table::Deletions, time_ms, &prepared, &time_ms.to_be_bytes()).unwrap();
+            }
+            for (has_more, batch_count) in [(true, 2), (true, 1), (false, 1)] {
+                assert_eq!(delete_records(records, Table::Deletions, 3).unwrap(), has_more);
+                let remaining = records.list_prefix::<()>(&Table::Entries.build_key(&[])).unwrap();
+                assert_eq!(remaining.len(), batch_count * PRUNED_PER_OPERATION);
+            }
+        });
+    }
+}

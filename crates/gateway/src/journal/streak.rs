@@ -11,7 +11,7 @@ use super::{keys::Table, records::Records};
 pub(crate) struct Streak {
     pub signer_id: u64,
     /// The position of its first entry that a scan has seen. So no two streaks are equal.
-    start: u64,
+    pub start: u64,
 }
 
 /// The streak, and the end of the entries that it covers.

@@ -134,3 +134,52 @@ impl Submitter {
         Some(*start + RENEWAL_AGE)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meridel_types::{Hash, testing::TestConsortium};
+
+    use super::*;
+    use crate::ledger_time::LedgerTime;
+
+    #[test]
+    fn read_is_reused_for_a_second_and_only_in_a_steady_streak() {
+        let (origin, mut last_read) = (Instant::now(), LastRead::default());
+        let payment_key =
+            Arc::new(KeyHandle::Memory(TestConsortium::new(4, 1).secrets[0].payment_key.clone()));
+        let ledger = LedgerCommitment {
+            size: 0,
+            history_root: Hash::ZERO,
+            state_root: Hash::ZERO,
+            time_ms: 9,
+            next_membership: None,
+        };
+        // A streak is named by its start.
+        for (time_s, streak_start, expected) in [
+            (0, None, false),
+            (1, Some(1), true),
+            (2, Some(5), false),
+            (31, Some(5), false),
+            (32, Some(5), true),
+            (40, None, false),
+            (80, None, false),
+            (81, Some(9), false),
+            (110, Some(9), true),
+        ] {
+            let start = origin + Duration::from_secs(time_s);
+            let clock = LedgerTime::default().record_read(9, 0, start);
+            let streak = streak_start.map(|start| Streak { signer_id: 1, start });
+            last_read.replace(
+                ReusableRead { start, ledger, clock, payment_key: Arc::clone(&payment_key) },
+                streak,
+            );
+            assert_eq!(last_read.find_reusable(start).is_some(), expected, "{time_s} s");
+            assert!(last_read.find_reusable(start + MAX_READ_AGE).is_none());
+        }
+        let start = origin + Duration::from_secs(110);
+        for (time_ms, expected) in [(9, true), (8, false)] {
+            last_read.discard_if_later_than(time_ms);
+            assert_eq!(last_read.find_reusable(start).is_some(), expected);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+# The store of the gateway's journal
+
+## Problem
+
+A gateway ended at 2,200 to 2,700 single pacs.008 a second, and at 1,400 once 260,000 had passed. The largest bank needs 9,000. The journal was [one SQLite B-tree](gateway-journal.md):
+a payment changed 25 rows with random keys in three commits, and each row dirtied a page of its own. A RAM disk gained a fifth, and ascending ids 30 to 43%, so neither the disk nor the tree's depth alone was the cause.
+
+The budget at 10,000 a second is 100 us on the journal's one thread, and 8 kB of writes. The rules on repetition are subtle and well tested, so every design keeps them and their ordered map, and replaces what is under it.
+
+## Designs
+
+`time_journal` admits, checks and settles pacs.008 with random ids from 512 senders, with real syncs and no network. The machine was shared, with a load of 30 to 60 on 32 cores, so the times are high and only comparable with each other.
+The first two rows ran with the C library's allocator, which took about 15% of fjall's time; the programs use mimalloc.
+
+| Design | Payments | Journal thread, us each | Written, kB each | A second | Memory, MiB |
+|---|---|---|---|---|---|
+| The B-tree | 30,000; 300,000 | 446; 716 | 61; 117 | 810 to 1,440 | 119 |
+| fjall 3.1, a keyspace for each table (commit 991ec10) | 200,000; 1,200,000 | 430; 541 | 8; 16 | 1,175 to 2,157 | 1,059 |
+| A log in SQLite with own runs (75e0bc7) | 50,000; 500,000 | 122; 138 to 157 | 7.5; 9 to 13 | 6,250 to 7,900 | 250 |
+| The same, with the callers' work and a hashed memtable (**chosen**) | 30,000; 300,000 | 74; 87 to 96 | 5; 7.5 | 8,760 to 11,000 | 240 |
+
+**fjall** filters only whole keys, and the journal searches prefixes, so I stored each prefix's records as one value. A third of its time went into its skip lists, for about 70 searches and 25 changes of a payment.
+Its run was stopped by a time limit after 1.2 million. A cache in front would have helped, but that is the memtable again. It also admits one process, so `meridel submit` would need a protocol to the gateway, and it cannot erase one value.
+
+**An own log file** would write each byte once, and was not built. It needs its own locks between processes, an atomic conversion and a snapshot for backups. SQLite gives all three for about 10% of the thread.
+
+## The chosen design
+
+- A transaction appends **one row** with its changes to a log table. The manifest of the runs is a row too, so a flush, a merge and a whole conversion each commit atomically. A second process reads the rows that it lacks.
+- A memtable of 48 MiB becomes a **run**. Eight runs of a level are merged. Bloom filters hold the searched prefix, with 24 bits each, and are read on first use. So a start reads only the footers and the log.
+- **Values leave the runs.** They are written once, in the order of their changes, where a payment's id and its neighbours' certificates compress. Merges move only keys, about a quarter of the bytes. A value file goes when nothing points into it, and a merge empties one that is down to an eighth.
+- **Requests** stay in SQLite, which zeroes them when they are deleted. Customer data so reaches no run.
+- A second thread **syncs** a group while the next one runs, and a group grows until that sync ends. There are still two syncs: the log, then the commit counter. One cannot replace them, since a damaged last row looks like a torn write.
+- A third thread copies SQLite's log into its database. Left to the commit, that copy would stop all payments for its whole duration, every few seconds.
+- Each block's checksum covers its address, the manifest lists every file, and the log's rows have no gap. So absence is still proved, without a checksum that links neighbouring keys.
+
+## What each later change gained
+
+| Change | Effect |
+|---|---|
+| Callers compute the identity and encode the records; a hashed memtable for random keys; no deletion record for a signature; 24 instead of 16 filter bits | 145 to 87 us. These four were measured together. The profile before them had 25%, 18%, 3% and 6% in their functions. |
+| A bound of 4,096 transfers on the admissions in the queue | Offered 300 files of 1,000 rows a second for 5 s, the gateway had settled 334 and 1,102 of about 1,470 when the senders gave up. With the bound it settled all. Before, checks and results waited behind 2 s of new messages. |
+| Five tables of marks in one record of the pending payment | Not measured. It was for clarity: one transition function, and no import cycle. |
+| Reading the filter lines of all runs in one loop | Not measured by itself. The filters had 19 to 21% of the thread before. |
+
+I first guessed that `write_bytes` overstated the writes by whole folios. `wchar` agreed within 3%.
+
+## Checks
+
+- The store is compared with a map through rollbacks, restarts and a second process, and every byte of a small store is flipped in turn.
+- The old and the new programs got the same generated histories, with small pools of ids, UETRs and transaction ids, files of 10,000 rows, withdrawals, a second journal, kills during requests, restores and jumps of up to 50 days. In four histories of 1,900 steps in all, one answer differed: the old gateway gave 202 for a large file that it had not settled within the wait.
+- Journals that each of the four releases had written, with 120,100 transfers, were converted after three full disks and 19 kills at growing delays, and gave every result again. So did the backups of 0.3.0 and 0.4.0. Those two shrank from 195 to 51 MiB.
+
+## Result
+
+With `meridel-lab bench --gateway` on the shared machine, a gateway settled 10,000 pacs.008 a second with 3.4 cores and 4.8 kB of writes each, and 100,000 CSV transfers a second.
+
+## What stands in the way
+
+On the shared machine it ends at about 12,500 messages a second. The journal's thread is then 75% busy, and its largest costs are cache misses: in the filters, the memtable and the allocator.
