@@ -78,6 +78,8 @@ Each batch then armed the timer of the chunk interval; a lone batch no longer do
   as fast as the thread allows. Their sockets moved, and the latency rose from 2 / 3 to 4 / 5 ms. Load now also needs 12 MB/s of peer traffic.
 - **A turn of the ordering thread every 250 us at most,** as in the prototype (8837a22; removed in e635ebc). With four voters the thread took 5.0 to 5.8 us with it, and 4.7 to 5.1 without.
   With 31 voters at 16,000/s it took 18.1 to 19.2 against 19.1 to 19.3 in the undisturbed runs, and p50 was 2 ms worse. Busy threads group their input by themselves.
+- **Byte budgets alone hid a hung node.** I expected the full queue to stop the heartbeats of a node whose ordering thread hangs. With few peers the budgets of the connections fill first, and the total never does.
+  The network thread now also stands still once a round has waited for 1 s.
 - **Scheduler hints.** On 31 machines the ordering and network threads waited for a core for 20 to 50% of their busy time. With 4 voters of 6 cores at 110,000/s, in the two undisturbed runs, a slice of 400 us
   for those threads gave 111-112 / 163-169 ms, nice 5 for the pool 112 / 166-185, and neither 111-115 / 166-169. The ordering thread waited for only 2 to 3% of the time there, so this does not exclude a gain on those machines. Not committed.
 - **The new threads first made HTTP slower,** 11,100 against 14,500 batches/s on a busy machine. Each request woke the stream thread, and a wake-up of an idle virtual core costs about 10 us.
@@ -104,5 +106,5 @@ allows 10,000 batches/s. A higher rate between sites needs the stream, more conn
 ## Checks
 
 Each of these tests failed with its mechanism removed: a result under another payment key; a removed member's queued calls, and its queued peer messages; the memory of cancelled requests;
-the budgets of one connection, of all, and of outgoing messages; the ban of a forger; batches after an invalid one in a later part.
+the budgets of one connection, of all, and of outgoing messages; the ban of a forger; the heartbeats of a hung node; batches after an invalid one in a later part.
 The 30 drills passed with the network pinned to its thread. Seven voters at 40,000 batches/s, with a killed leader and four epoch changes, had no violation and no unanswered batch in 559,777.

@@ -21,7 +21,7 @@ use self::handoffs::HandoffVerifier;
 pub(crate) use self::worker::MAX_PEER_QUEUE_BYTES;
 #[cfg(test)]
 pub(crate) use self::worker::MAX_QUEUE_BYTES;
-use self::worker::{Command, CommandGroup, MAX_ROUND_COUNT, Round, Worker};
+use self::worker::{Command, CommandGroup, MAX_ROUND_AGE, MAX_ROUND_COUNT, Round, Worker};
 use crate::{Network, NetworkCounters, NetworkEvent};
 
 /// What one call of `poll_events` takes from the queue before the caller can answer.
@@ -49,6 +49,8 @@ struct RemoteNetwork {
     group: CommandGroup,
     /// The bytes of the rounds that `group` releases.
     released_bytes: usize,
+    /// Set if the worker may be waiting for that release.
+    is_release_due: bool,
     outgoing_bytes: Arc<AtomicUsize>,
     rounds: mpsc::Receiver<Round>,
     counters: NetworkCounters,
@@ -87,6 +89,7 @@ impl NetworkStage {
             groups,
             group: CommandGroup::default(),
             released_bytes: 0,
+            is_release_due: false,
             outgoing_bytes,
             rounds,
             counters,
@@ -162,9 +165,9 @@ impl NetworkStage {
         if let Some(network) = &mut self.network {
             network.flush_queues();
         } else if let Some(remote) = &mut self.remote
-            && (!remote.group.commands.is_empty() || remote.released_bytes >= MIN_RELEASE_BYTES)
+            && (!remote.group.commands.is_empty() || remote.is_release_due)
         {
-            remote.released_bytes = 0;
+            (remote.released_bytes, remote.is_release_due) = (0, false);
             remote.outgoing_bytes.fetch_add(remote.group.byte_count, Relaxed);
             _ = remote.groups.send(std::mem::take(&mut remote.group));
         }
@@ -187,6 +190,8 @@ impl NetworkStage {
             events.append(&mut round.events);
             turn_bytes += round.byte_count;
             remote.released_bytes += round.byte_count;
+            remote.is_release_due |=
+                remote.released_bytes >= MIN_RELEASE_BYTES || round.queued_at.elapsed() >= MAX_ROUND_AGE / 2;
             remote.group.released_round_count += 1;
             remote.counters = round.counters;
         }

@@ -21,9 +21,10 @@ use crate::{Network, NetworkCounters, NetworkEvent};
 
 /// A connection is not read while this much of it waits for the node. One read can exceed it.
 pub(crate) const MAX_PEER_QUEUE_BYTES: usize = 256 << 10;
-/// Beyond this total the network stands still, as it does on a thread that is busy. That includes heartbeats,
-/// so peers notice a node that hangs.
+/// Beyond this total the network stands still, as it does on a thread that is busy.
 pub(crate) const MAX_QUEUE_BYTES: usize = 4 << 20;
+/// It also stands still once a round has waited this long. Heartbeats then stop, so peers notice a node that hangs.
+pub(super) const MAX_ROUND_AGE: Duration = Duration::from_secs(1);
 /// Bounds the number of rounds. A decoded message also takes more memory than its encoding.
 const EVENT_OVERHEAD_BYTES: usize = 256;
 pub(super) const MAX_ROUND_COUNT: usize = MAX_QUEUE_BYTES / EVENT_OVERHEAD_BYTES;
@@ -47,6 +48,7 @@ pub(super) struct Round {
     pub events: Vec<NetworkEvent>,
     pub byte_count: usize,
     pub counters: NetworkCounters,
+    pub queued_at: Instant,
 }
 
 /// Queued bytes of one connection.
@@ -58,8 +60,8 @@ pub(super) struct Worker {
     groups: mpsc::UnboundedReceiver<CommandGroup>,
     outgoing_bytes: Arc<AtomicUsize>,
     rounds: mpsc::Sender<Round>,
-    /// By round that the node has not released, the oldest first.
-    charges: VecDeque<Vec<Charge>>,
+    /// By round that the node has not released, the oldest first, with the time at which it was queued.
+    charges: VecDeque<(Instant, Vec<Charge>)>,
     peer_queue_bytes: HashMap<(BankId, Channel), usize>,
     queue_bytes: usize,
 }
@@ -105,7 +107,7 @@ impl Worker {
             self.apply_group(group);
         }
         self.network.flush_queues();
-        if self.queue_bytes < MAX_QUEUE_BYTES {
+        if self.queue_bytes < MAX_QUEUE_BYTES && !self.is_node_stalled() {
             let mut events = Vec::new();
             self.network.poll_events(context, &mut events);
             self.handoffs.iter_mut().for_each(|handoffs| handoffs.verify_round(&events, Instant::now()));
@@ -113,6 +115,13 @@ impl Worker {
             self.network.flush_queues();
         }
         Poll::Pending
+    }
+
+    /// A round that the node has taken does not count, even if it is not released yet.
+    fn is_node_stalled(&self) -> bool {
+        let waiting_count = self.rounds.max_capacity() - self.rounds.capacity();
+        let oldest = self.charges.get(self.charges.len().saturating_sub(waiting_count));
+        oldest.is_some_and(|(queued_at, _)| queued_at.elapsed() >= MAX_ROUND_AGE)
     }
 
     fn apply_group(&mut self, group: CommandGroup) {
@@ -146,8 +155,9 @@ impl Worker {
         }
         let byte_count = charges.iter().map(|(_, byte_count)| byte_count).sum();
         self.queue_bytes += byte_count;
-        self.charges.push_back(charges);
-        let round = Round { events, byte_count, counters: self.network.get_counters() };
+        let queued_at = Instant::now();
+        self.charges.push_back((queued_at, charges));
+        let round = Round { events, byte_count, counters: self.network.get_counters(), queued_at };
         assert!(
             self.rounds.try_send(round).is_ok(),
             "MAX_QUEUE_BYTES bounds the rounds, and the node keeps their receiver"
@@ -155,7 +165,9 @@ impl Worker {
     }
 
     fn release_rounds(&mut self, round_count: usize) {
-        for (connection @ (bank, channel), byte_count) in self.charges.drain(..round_count).flatten() {
+        for (connection @ (bank, channel), byte_count) in
+            self.charges.drain(..round_count).flat_map(|(_, charges)| charges)
+        {
             let peer_bytes = self.peer_queue_bytes.entry(connection).or_default();
             *peer_bytes -= byte_count;
             self.queue_bytes -= byte_count;

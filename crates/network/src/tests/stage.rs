@@ -80,7 +80,13 @@ impl TestStage {
 
     /// Drives only the peers for a while, and then returns the messages that the other thread has queued.
     async fn take_queued_messages(&mut self, members: &[MemberRecord]) -> Vec<(BankId, Message)> {
-        run_during(&mut self.peers, tokio::time::sleep(Duration::from_millis(500))).await;
+        // The other thread's timer cannot expire while that thread has no core to read with.
+        let delay = self.get_runtime().spawn(async {
+            for _ in 0..30 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        });
+        run_during(&mut self.peers, delay).await.unwrap();
         let (mut events, mut messages) = (Vec::new(), Vec::new());
         self.stage.set_members(members, 1, &mut events);
         Self::record_events(&mut messages, events);
@@ -183,4 +189,20 @@ async fn messages_for_a_stalled_thread_are_dropped_beyond_their_budget() {
     let dropped_count = test.stage.get_counters().messages_dropped;
     drop(resume_sender);
     assert_eq!(dropped_count, 5);
+}
+
+#[tokio::test]
+async fn peers_disconnect_a_node_that_takes_no_messages_until_it_resumes() {
+    let mut test = TestStage::start(1).await;
+    test.peers[0].network.send_message(&[get_bank(0)], &build_ping(1));
+    run_until(&mut test.peers, |peers| !peers[0].is_connected(0)).await;
+    let turns = poll_fn(|context| {
+        test.stage.poll_events(context, &mut Vec::new()).unwrap();
+        test.stage.flush_queues();
+        Poll::Pending
+    });
+    tokio::select! {
+        () = turns => {}
+        () = run_until(&mut test.peers, |peers| peers[0].is_connected(0)) => {}
+    }
 }
