@@ -78,3 +78,13 @@ Commit 611e414, by the same method, on other machines; 4 of them had IFMA. One r
 - **The tail is the cold start,** and the largest bank's handoffs: it still placed 83 to 87% of its batches in other lanes.
 - **The last machine** at 100,000 had lost over half of its cores. It fell behind at once, and replayed 28,000 batches/s. Its bank's p99 was 2.3 s, against 231 ms.
 - At 100,000 the leader and then the voters execute each block, for 11 to 15 ms each. Field multiplication for signatures, without IFMA, is 18 to 30% of all processor time.
+
+## Question 3
+
+The own lane now comes first, stalling hosts carry no handoffs, a client leaves a slow node, and large blocks are screened in parallel. Seven voters on one machine answer 30,000 batches/s through a killed and a paused leader,
+but 31 at the target's rates do not fit on it. Where do 31 machines end now, and what happens with 44% from one bank, or with a site frozen?
+
+## Question 4
+
+Two switches gain 3 to 20 ms in the simulator: `lane_broadcast` and `prompt_commit`. Both send more packets, which cost nothing on loopback, and on one machine the shared disk decides p99.
+Do they gain on five sites at 2,000 batches/s? That needs 31 machines, but only 2 cores each.
