@@ -33,8 +33,15 @@ impl Drop for TestThread {
 
 impl TestStage {
     async fn start(peer_count: usize) -> Self {
-        let mut peers = start_connected_nodes(peer_count + 1).await;
-        let members = peers.iter().map(|node| node.record.clone()).collect();
+        let mut peers = Vec::from_iter((0..=peer_count).map(TestNode::start));
+        let members = Vec::from_iter(peers.iter().map(|node| node.record.clone()));
+        // The peers do not connect to each other.
+        peers[0].set_members(&members, 0);
+        peers[1..].iter_mut().for_each(|peer| peer.set_members(&members[..1], 0));
+        run_until(&mut peers, |nodes| {
+            (1..=peer_count).all(|index| nodes[0].is_connected(index) && nodes[index].is_connected(0))
+        })
+        .await;
         let stage = NetworkStage::new(peers.remove(0).network);
         let thread = TestThread(Builder::new_multi_thread().worker_threads(1).enable_all().build().ok());
         let mut test = Self { stage, thread, members, peers, messages: Vec::new() };
