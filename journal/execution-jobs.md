@@ -62,6 +62,18 @@ The measurement advised the allocator's arena from a preloaded library, on a loc
 - **Merkle nodes in parallel** were not built. They are 0.11 to 0.16 us of a job's 3.5.
 - The prototype found no gain from hash tables for the outbox and the waiters. They gained 1.2 us once the thread's other work had gone.
 
+## Tests of late results
+
+| What can go wrong | Test |
+|---|---|
+| A result arrives after its view, its parent, its cut or a restore of the table | A table of 12 events in `execution/tests.rs`; `execution_jobs.rs`; mutant 28 |
+| A job lacks an ancestor that commits while it runs | Six pairs of start and run in `execution/tests.rs`; mutant 27 |
+| A record moves between memtables and runs during a lookup | `concurrent_lookups.rs` |
+| A read fails on the job's thread | `execution/tests.rs`, and `damage.rs` of the store |
+| A preview is false | Seven cases in `execution_jobs.rs` |
+
+Half of the campaign's schedules run jobs with drawn delays. Four real voters at 40,000 batches/s, with a killed and a paused leader and 1% repeated UETRs, passed the history check on 559,777 entries.
+
 ## What stands in the way
 
 At 150,000 single transfers a second, with a quarter of the clients, a node took 15 us for each batch, against 24 with ten transfers: 63%, where it was 84%.
@@ -72,6 +84,18 @@ At 150,000 single transfers a second, with a quarter of the clients, a node took
 | Executor, without helpers | 2.0 | 4.4 | Serial: the transfers (0.6 and 1.6), Merkle nodes and the payload hash (0.2) |
 | Pool | 6.0 | 7.6 | Signatures 3.1, decoding 1.0 to 2.1, freeing 0.5 to 0.9, wake-ups 0.7 |
 
-The ordering thread would end near 230,000 batches/s at the largest bank's node. No item in its profile is above 0.4 us: each is one or two misses on memory that another core has written. Fewer misses need fewer
+With all changes of that day, on the same busy machine, one run each:
+
+| Offered | Committed | p50 / p99 after the first 1.5 s | CPU for each batch |
+|---|---|---|---|
+| 130,000 of ten | All but 100 | 123 / 178 ms | 21 us; ordering 3.9 |
+| 160,000 of ten | 142,000/s | 610 / 679 ms | 21 us |
+| 200,000 of one | All, apart from 96,000 refusals in the first second | 141 / 214 ms | 12.6 us; ordering 3.0 |
+| 2,000 of ten on 2 cores, in three alternating pairs with the code before | All | 73 / 81-83 ms, against 72-73 / 81-82 | 106-122 us, against 99-112. The generator's own cost varied as much. |
+
+At 142,000 the blocks are full (2 MiB), and the leader makes 36 a second. It has one job at a time, because the next cut's checksums are salted with the hash of this block. A job took 15 ms of CPU time; I did not split the
+other 13 ms between waits for a core and the turns of the ordering thread. A salt that is known earlier would let the leader queue jobs as a voter does.
+
+The ordering thread would end above 250,000 single transfers a second at the largest bank's node. No item in its profile is above 0.4 us: each is one or two misses on memory that another core has written. Fewer misses need fewer
 objects for each batch, of which there are seven: one buffer for a lane's batches would also save most of the decoding and the freeing. That changes `SignedBatch`, which every crate uses.
 Blocks that arrive whole still execute on the ordering thread, which concerns members without a vote and clusters without lanes.

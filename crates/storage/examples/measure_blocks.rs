@@ -1,4 +1,4 @@
-//! Executes, logs and stores blocks as a voter's ordering thread does, and prints the processor time
+//! Executes, logs and stores blocks on one thread, and prints the processor time
 //! for each batch. Every outcome is checked.
 //!
 //!     cargo run --release -p meridel-storage --example measure_blocks -- DIRECTORY
