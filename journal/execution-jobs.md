@@ -32,6 +32,9 @@ Other stages changed between the rows, so only the two sides of one row compare.
 
 The moves to other threads save no CPU time: the node's total stayed at 21 to 25 us. The helpers took under half of the parallel work, because each waited for a core a fifth of the time.
 
+On 31 machines at 100,000 batches/s of ten, a typical batch's stage `execution` took 15 ms before chunks and previews (611e414), and 1.8 ms with them (2338bd7), after 3.3 ms of `data`. The median voter
+used a preview for 625 of 680 blocks. The helpers ran for 0.16 cores there, and waited for a core for 0.21. The hosts differed between the two runs.
+
 ## Decisions
 
 **The job takes the table as an argument.** A handle inside the job would need `Send + Sync` of the simulator's store. The node passes a `DiskTableReader`, and the simulator its store as it is at the
@@ -55,6 +58,7 @@ The first version indexed a page eight times for each transfer, and `apply_trans
 
 **Huge pages** were off because they double a small node's memory, which matters only when 31 nodes share a machine. A node now uses them unless it listens on loopback. Other commands still do not.
 The measurement advised the allocator's arena from a preloaded library, on a local cluster.
+**Open:** the first second on 31 fresh machines was slower at 2338bd7 than at 611e414. Huge pages are one of many changes between the two, and make a node touch 30% more new memory, which is costly there. No run has separated them.
 
 ## What failed
 
@@ -72,7 +76,7 @@ The measurement advised the allocator's arena from a preloaded library, on a loc
 | A read fails on the job's thread | `execution/tests.rs`, and `damage.rs` of the store |
 | A preview is false | Seven cases in `execution_jobs.rs` |
 
-Half of the campaign's schedules run jobs with drawn delays. Four real voters at 40,000 batches/s, with a killed and a paused leader and 1% repeated UETRs, passed the history check on 559,777 entries.
+Half of the campaign's schedules run jobs with drawn delays. Seeds 6,000 to 19,999 ran 402,472 jobs, of which 977 were stale, and broke no safety rule. Four real voters at 40,000 batches/s, with a killed and a paused leader and 1% repeated UETRs, passed the history check on 559,777 entries.
 
 ## What stands in the way
 
