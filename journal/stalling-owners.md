@@ -45,3 +45,17 @@ Those waited 20 ms for data that never came, and exhausted what their site's few
 Not built: counting only the acknowledgments of voters that vote in time. The omitted voters are late too, so the leader would be left without a quorum of them.
 
 With 12 copies a withholding owner could serve all pulls itself, so the leader never saw them and kept proposing its lane early: 100 pulls instead of under 10 in `a_lane_that_only_the_leader_gets_is_proposed_rarely`. A range is no longer pulled from its owner.
+
+## Against the strategies
+
+All 42 ran on one seed beside 0.4.0, and those over 1.2 times on up to six more. p99 in ms:
+
+| Strategy | 0.4.0 | Now |
+|---|---|---|
+| `forged-forward-flood` without its exclusions, so that both have the same leaders and victims | 890-957 | 970-1,813 with the own lane's margin at any load; 752-1,120 once it needs a high rate, and ends when the lane is late |
+| `forged-forward-flood` as kept, under the shuffled order of leaders | 711-1,592 | **1,116-3,843** |
+| `lanes-to-leader` | 416-635 | 419-707 |
+| `throttled-lanes` | 331-340 | 298-310 |
+
+**The second row is open.** A flooding leader is never throttled. Its statuses to the victim wait behind the flood, so the victim's lane does not reach it, and the victim sees commits so late that its handoff window falls to 512 bytes.
+Each such leader lasts until the victim's handover, about 1 s. It was 1,282-2,792 before these changes, with the shuffle. A floor of 32 KiB for the handoff window gave 1,116-2,585, and was not kept for lack of runs on slow links. Serving 4 copies instead of 12 gave 2,738-4,724.

@@ -30,3 +30,8 @@ The last row's second half mattered most. Every lane is full in its first round 
 | The old limit of 256 KiB for the parked successors in a cut | A ramped chain parks more than that behind one lost link. The rest was placed again in one lane: 1,501 ms against 624 unchained. The limit is now 1 MiB. |
 | A ramping lane reports no queue, whatever it holds | Batches of 8 kB on 10 Mbit/s are twice the first window, and each takes 185 ms of a link. Origins handed off more of them: longest waits of 4.8 to 5.5 s in six seeds, against 3.0 to 5.5 before. With at most 1.5 windows in the lane: 3.2 to 4.0. |
 | A send window's target that rises to 30 ms with the rate, since packets then wait for threads | No gain with simulated processors at 95%: 108 / 156 against 104 / 145. |
+
+## The first second
+
+Other lanes still report queues at a start, so an origin's handoffs were held to what it had just committed, and then to its allowance at each carrier. With 45% from one bank, 1,505 batches were refused in the first second.
+An equal share of a second of the ledger's rate, on top of that limit, left about 1,250. Three times the allowance as well left 13 to 39.

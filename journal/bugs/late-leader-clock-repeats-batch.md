@@ -10,9 +10,9 @@
 
 **Test.** `a_batch_is_not_repeated_while_ledger_time_is_in_a_minute_without_allowance`. Without the fix, blocks skipped 225 copies in 1 s. The tester's case now sends 22 MB without a throttle or a view change, and `meridel submit` exits 5.
 
-## Open
+## A batch that has just become due
 
-A batch whose `not_before_ms` lies between the two clocks is repeated likewise, and by reading so is one whose date window has just opened. The repetitions end when the leader's clock reaches that time, or with its view.
-I did not extend the refusal to these: it would turn a short wait of a timely payment into an error, and a client takes `outside_date_window` as final although a copy in a lane could still settle. A backoff needs another state in the outbox, and was not tried.
+One whose `not_before_ms` lies between the two clocks was repeated likewise, and by reading so was one whose date window had just opened. A refusal would turn a short wait of a timely payment into an error, and a client takes `outside_date_window` as final although a copy in a lane could still settle.
+So the origin postpones the batch until the leader's clock should have reached its time, for at most 2 s at once, or until the next view.
 
-`known_issue_a_due_batch_is_repeated_while_the_leaders_clock_is_behind` is expected to fail, with 225 copies in 1 s.
+**Test.** `a_due_batch_waits_at_its_origin_while_the_leaders_clock_is_behind` allows 5 skipped copies. Without the fix there were 225 in 1 s.

@@ -1,17 +1,20 @@
 //! Routes commits to the components of the data path, which release the work that those decide.
 
-use meridel_types::{ExecutedEntry, Hash};
+use meridel_ledger::{Unorderable, Wait};
+use meridel_types::{ExecutedEntry, Hash, Item, SignedBatch};
 
 use crate::{
     Fallible, Replica, Store,
     data_path::{carrier::SkipCause, inline_work::compute_debtor_key, outbox::EntryId},
     message::compute_marker_key,
-    ordering::chain::{Block, get_block_key},
+    ordering::chain::{Block, BranchIndex, get_block_key},
     queries::latency::BatchSample,
 };
 
 /// About this many entries of a block are looked up in the outbox to measure latency.
 const LATENCY_SAMPLE_COUNT: usize = 64;
+/// The leader's clock may be corrected, and an idle ledger would not show that.
+const MAX_DUE_DELAY_MS: u64 = 2_000;
 
 impl<S: Store> Replica<S> {
     /// Must run before the outbox releases the batches of the committed `block`.
@@ -63,6 +66,18 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// `batch` is orderable by this node's clock. Returns how long to wait if it is not yet by the leader's.
+    fn find_due_delay_ms(&self, batch: &SignedBatch) -> Fallible<Option<u64>> {
+        let (ledger, item) = (&self.chain.ledger, Item::Batch(batch.clone()));
+        Ok(match ledger.check_item(&item, ledger.get_time_ms(), &BranchIndex::from_store(&self.store))? {
+            Err(Unorderable::Waiting(Wait::Time(time_ms))) => {
+                Some(time_ms.saturating_sub(ledger.get_time_ms()).min(MAX_DUE_DELAY_MS))
+            }
+            Err(Unorderable::Invalid(_)) => Some(MAX_DUE_DELAY_MS),
+            _ => None,
+        })
+    }
+
     /// Answers, or places again, the own batches that the committed `blocks` have skipped.
     pub(crate) fn resolve_skipped_batches(&mut self, blocks: &[Block]) -> Fallible {
         for (batch, _, cause) in blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped)
@@ -73,7 +88,11 @@ impl<S: Store> Replica<S> {
                 if *cause == SkipCause::MissingPredecessor {
                     self.outbox.suspend_splitting(batch.debtor, self.now.monotonic_us);
                 }
-                if *cause != SkipCause::DebtorAllowance || !self.try_refuse_for_allowance(id, batch)? {
+                if *cause == SkipCause::Other
+                    && let Some(delay_ms) = self.find_due_delay_ms(batch)?
+                {
+                    self.outbox.postpone_entry(id, 1000 * delay_ms, self.now.monotonic_us);
+                } else if *cause != SkipCause::DebtorAllowance || !self.try_refuse_for_allowance(id, batch)? {
                     self.outbox.repeat_entry(id, self.now.monotonic_us);
                 }
             }

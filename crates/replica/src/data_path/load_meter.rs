@@ -14,7 +14,7 @@ const MEMORY_US: u64 = 8_000_000;
 const CREDIT_US: u64 = 400_000;
 const OPTIMISTIC_US: u64 = 64_000;
 const ORIGIN_US: u64 = 200_000;
-const ALLOWANCE_US: u64 = 50_000;
+const ALLOWANCE_US: u64 = 150_000;
 /// Up to this rate, of about 20 Mbit/s, a few full origins would queue for seconds, so the handoff window alone decides.
 const SLOW_ORIGIN_BYTES: u64 = 512 << 10;
 pub(crate) const MIN_OPTIMISTIC_BYTES: u64 = 16 << 10;

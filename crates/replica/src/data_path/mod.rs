@@ -332,13 +332,14 @@ impl<S: Store> Replica<S> {
                 if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes(class)) };
             routes.push(self.outbox.build_own_route(class, grant_bytes, is_saturated));
         }
+        let limits = self.pacing.compute_limits();
         let penalty_bytes = match (self.peers.is_wide_area(), class) {
             (false, _) => LOCAL_PENALTY_BYTES,
-            (true, SizeClass::Small) => self.lanes.get_preferred_bytes(),
+            (true, SizeClass::Small) => self.lanes.get_preferred_bytes().min(limits.origin_bytes),
             (true, SizeClass::Large) => 0,
         };
         // Lanes grow with the load, and so does the difference in bytes that outweighs a hop between sites.
-        let far_penalty_bytes = self.pacing.compute_limits().optimistic_bytes - MIN_OPTIMISTIC_BYTES;
+        let far_penalty_bytes = limits.optimistic_bytes - MIN_OPTIMISTIC_BYTES;
         // The first of equal routes is chosen, and all origins start to hand off small batches at the same time.
         let first_index = self.find_voter(own_bank).filter(|_| class == SizeClass::Small).unwrap_or(0);
         for voter in (first_index..self.epoch.membership.get_voter_count()).chain(0..first_index) {
@@ -414,6 +415,7 @@ impl<S: Store> Replica<S> {
         self.lanes.update_window(self.choose_block_interval_us(), &timing);
         self.pacing.set_congested(self.outbox.is_congested(now_us));
         self.outbox.set_conditions(self.has_lanes(), timing.timeout_us);
+        self.outbox.release_postponed(now_us, now_us);
         self.carrier.drop_expired_records(now_us);
         if self.chain.ledger.is_halted() {
             return self.continuity.record_halt();

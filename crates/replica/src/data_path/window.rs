@@ -69,6 +69,10 @@ impl Window {
         self.size
     }
 
+    pub fn reset_size(&mut self) {
+        (self.size, self.max_growth) = (self.initial, 0);
+    }
+
     pub fn set_max(&mut self, max: u64) {
         self.max = max.max(self.initial);
         self.size = self.size.min(self.max);

@@ -116,18 +116,30 @@ fn a_batch_is_not_repeated_while_ledger_time_is_in_a_minute_without_allowance() 
 
 /// See journal/bugs/late-leader-clock-repeats-batch.md.
 #[test]
-#[should_panic(expected = "copies of a batch that is due")]
-fn known_issue_a_due_batch_is_repeated_while_the_leaders_clock_is_behind() {
-    let mut cluster = start_cluster(4, 1).unwrap();
-    cluster.skip_time(MINUTE_MS);
-    cluster.set_clock_offset(cluster.get_leader(), -20_000);
-    let debtor = cluster.list_followers()[0];
-    let batch = (*get_batch(build_padding_batch(&cluster, debtor, "due", LARGE_TRANSFER_COUNT))).clone();
-    let item = cluster.sign_batch(Batch { not_before_ms: Some(cluster.get_unix_ms()), ..batch });
-    cluster.submit_once(debtor, item);
-    cluster.run_for(SECOND_US).unwrap();
-    let skipped_count = cluster.get_counter(debtor, "skipped_batches");
-    assert!(skipped_count <= 5, "blocks have skipped {skipped_count} copies of a batch that is due");
+fn a_due_batch_waits_at_its_origin_while_the_leaders_clock_is_behind() -> TestResult {
+    // How far the leader's clock is behind, whether the leader fails after 1 s, and the longest wait.
+    for (lag_ms, is_replaced, max_wait_ms) in
+        [(300, false, 400), (5_000, false, 5_100), (20_000, true, 1_500)]
+    {
+        let mut cluster = start_cluster(4, 1)?;
+        cluster.skip_time(MINUTE_MS);
+        let (leader, debtor) = (cluster.get_leader(), cluster.list_followers()[0]);
+        cluster.set_clock_offset(leader, -lag_ms);
+        let batch = (*get_batch(build_padding_batch(&cluster, debtor, "due", LARGE_TRANSFER_COUNT))).clone();
+        let item = cluster.sign_batch(Batch { not_before_ms: Some(cluster.get_unix_ms()), ..batch });
+        let operation = cluster.submit_once(debtor, item);
+        cluster.run_for(SECOND_US)?;
+        if is_replaced {
+            cluster.crash_node(leader);
+        }
+        cluster.wait_for_receipts(&[operation], 1_000 * max_wait_ms)?;
+        let skipped_count = cluster.get_counter(debtor, "skipped_batches");
+        assert!(
+            (1..=5).contains(&skipped_count),
+            "blocks have skipped {skipped_count} copies at a lag of {lag_ms} ms"
+        );
+    }
+    Ok(())
 }
 
 /// See journal/bugs/slow-leader-at-midnight.md.

@@ -157,6 +157,14 @@ impl Sender {
             self.preference.allow_growth(acknowledged_bytes);
             self.preference.mark_full();
         }
+        // A leader that omits this lane leaves its uplink idle too.
+        if lane
+            .list_records(lane.get_resolved_end())
+            .next()
+            .is_some_and(|first| timing.now_us > first.verified_us + timing.timeout_us)
+        {
+            self.preference.reset_size();
+        }
         self.preference.adjust(
             timing.now_us,
             timing.round_trip_us,

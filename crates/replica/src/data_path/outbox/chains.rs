@@ -157,7 +157,7 @@ impl Outbox {
         if state == State::Parked {
             self.suspend_splitting(debtor, now_us);
         }
-        if !state.is_active() {
+        if !state.is_active() && !self.postponed.contains_key(&id) {
             self.schedule_entry(id, now_us);
         }
     }

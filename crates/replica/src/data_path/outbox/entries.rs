@@ -30,7 +30,7 @@ impl EntryId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum State {
-    /// The predecessor does not allow the batch to leave yet. The batch takes no part of a window, and cannot be late.
+    /// The predecessor, or the leader's clock, does not allow the batch to leave yet. The batch takes no part of a window, and cannot be late.
     Blocked,
     /// `clock_us` is on the clock of commits.
     Queued { clock_us: u64 },

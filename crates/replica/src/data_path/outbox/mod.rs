@@ -41,6 +41,8 @@ const OVERLOAD_MEMORY_US: u64 = 3_000_000;
 /// Without a timely own lane, it changes its carrier.
 const MAX_HANDOFF_AGE_US: u64 = 1_000_000;
 const MIN_CONGESTED_HANDOFF_BYTES: u64 = 4 << 10;
+/// While lanes have queues, all origins together may also hand off this many times `load_bytes`: about a second.
+const LOAD_SHARE_COUNT: u64 = 5;
 /// Without lanes, the blocks of small batches that an origin without recent commits may have at the leader.
 const UNPROVEN_BLOCK_COUNT: u64 = 2;
 /// A placement is late once one that is this much younger, beyond the usual latency, has committed.
@@ -95,6 +97,9 @@ pub(crate) struct Outbox {
     split_backoffs: BTreeMap<BankId, Backoff>,
     /// The entries that follow another copy of their predecessor than the committed one.
     unchecked_links: BTreeSet<EntryId>,
+    /// The entries that are not due by the leader's clock, with the time of their next placement.
+    postponed: BTreeMap<EntryId, u64>,
+    next_release_us: u64,
     abandoned: AbandonedBatches,
     has_lanes: bool,
     owns_lane: bool,
@@ -132,6 +137,8 @@ impl Outbox {
             view_timeout_us: None,
             split_backoffs: BTreeMap::new(),
             unchecked_links: BTreeSet::new(),
+            postponed: BTreeMap::new(),
+            next_release_us: u64::MAX,
             abandoned: AbandonedBatches::default(),
             has_lanes: true,
             owns_lane: false,
@@ -312,6 +319,28 @@ impl Outbox {
         if self.entries.find_entry(&id).is_some_and(|entry| matches!(entry.state, State::Placed { .. })) {
             self.schedule_entry(id, now_us);
         }
+    }
+
+    /// Takes back a placed entry for `delay_us`, or until the next view, and blocks the chain behind it.
+    pub fn postpone_entry(&mut self, id: EntryId, delay_us: u64, now_us: u64) {
+        if let Some(batch) = self.set_state(id, Some(State::Blocked), now_us) {
+            self.postponed.insert(id, now_us + delay_us);
+            self.next_release_us = self.next_release_us.min(now_us + delay_us);
+            self.block_successors(batch, now_us);
+        }
+    }
+
+    /// Queues the entries that are postponed to `time_us` at most.
+    pub fn release_postponed(&mut self, time_us: u64, now_us: u64) {
+        if time_us < self.next_release_us {
+            return;
+        }
+        for (id, _) in Vec::from_iter(self.postponed.extract_if(.., |_, until_us| *until_us <= time_us)) {
+            if self.entries.find_entry(&id).is_some_and(|entry| entry.state == State::Blocked) {
+                self.schedule_entry(id, now_us);
+            }
+        }
+        self.next_release_us = self.postponed.values().copied().min().unwrap_or(u64::MAX);
     }
 
     /// Notes that a placement of `id` has been through a committed block. Returns false if it has none.
@@ -499,9 +528,11 @@ impl Outbox {
 
     /// The window shrinks only with commits. By then, the windows of all origins hold many seconds of a slow link.
     fn compute_handoff_limit_bytes(&self, now_us: u64) -> u64 {
+        let share_bytes = LOAD_SHARE_COUNT * self.load_bytes / self.carriers.get_count().max(1) as u64;
         let window_bytes = self.handoff_window.get_byte_count().max(self.load_bytes);
         match self.is_congested(now_us) {
-            true => window_bytes.min(MIN_CONGESTED_HANDOFF_BYTES + self.count_recent_handoff_bytes(now_us)),
+            true => window_bytes
+                .min(MIN_CONGESTED_HANDOFF_BYTES + self.count_recent_handoff_bytes(now_us) + share_bytes),
             false => window_bytes,
         }
     }
@@ -624,6 +655,7 @@ impl Outbox {
 
     /// A view that has committed until its end explains no wait. Short terms would otherwise stop the timers for ever.
     pub fn enter_view(&mut self, now_us: u64) {
+        self.release_postponed(u64::MAX, now_us);
         if now_us >= self.last_commit_us + MAX_COMMIT_GAP_US {
             self.restart_timers(now_us);
         }
