@@ -139,15 +139,21 @@ impl Interceptor for SlowServer {
 
 #[test]
 fn slow_servers_keep_no_paused_voter_from_rejoining() -> TestResult {
-    for seed in 1..=2 {
-        let options = build_options(7, 7, seed);
-        let mut cluster = options.build_cluster();
-        (5..7).for_each(|node| cluster.set_interceptor(node, Box::new(SlowServer::default())));
-        cluster.start_and_warm_up()?;
-        let node = cluster.list_followers()[0];
-        check_catch_up(&mut cluster, &options, node, (2, 2))?;
-    }
-    Ok(())
+    check_slow_servers(1)
+}
+
+#[test]
+fn slow_servers_keep_no_paused_voter_from_rejoining_with_other_timings() -> TestResult {
+    check_slow_servers(2)
+}
+
+fn check_slow_servers(seed: u64) -> TestResult {
+    let options = build_options(7, 7, seed);
+    let mut cluster = options.build_cluster();
+    (5..7).for_each(|node| cluster.set_interceptor(node, Box::new(SlowServer::default())));
+    cluster.start_and_warm_up()?;
+    let node = cluster.list_followers()[0];
+    check_catch_up(&mut cluster, &options, node, (2, 2))
 }
 
 /// The ledger grows by more than `snapshot_distance` while each snapshot is on its way, as for a node on a busy host.

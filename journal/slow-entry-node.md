@@ -1,0 +1,44 @@
+# A bank whose own node is slow
+
+## Problem
+
+On 31 machines, a bank on a host with 4 cores of steal had a p99 of 498 ms against 112 ms. The timelines of [where-time-goes.md](where-time-goes.md) show why:
+90% of the machines committed within 2 ms of the median, and that one was last in most blocks. Its client waited, because the node answered every ping, and a hedge
+comes after at least 500 ms. A slow node also raises the delay that is derived from it.
+
+The drills `slow-node` and `lagging-node` reproduce it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| An earlier hedge | Rejected on paper. It copies every late batch, also in an overload, and a node that is always slow has no late batch. |
+| Sending a few batches only to other nodes | Rejected on paper: a node that withholds them costs a healthy bank its p99. |
+| A race between two nodes | It cancels the loser, whose latency stays unknown. So nothing shows when to return. |
+| **Timed copies at a rival, beside timed batches at the entry node; then moving without copies** | Chosen |
+
+A comparison takes 16 samples of each node over 0.8 s, and compares the second slowest. Both see a stall of the whole cluster alike. A cluster that is slow
+everywhere gets 144 small copies from each client in 150 s, and one below 100 ms gets none.
+
+`overloaded` promises that no node has taken the batch. So a batch with a copy reports "unknown" instead.
+
+## Measurements
+
+`meridel-lab drill NAME --voters 7 --rate 2000 --duration-s 8`, three runs each on a shared machine. The two programs differ only in the client. Each cell is the p99 in ms
+of the slow node's bank, against the median bank's, from 3 s after the fault.
+
+| Drill | Before | After |
+|---|---|---|
+| `slow-node` | 541 / 134, 489 / 128, 442 / 137 | 121 / 123, 108 / 113, 133 / 125 |
+| `lagging-node` | 301 / 95, 301 / 95, 1,032 / 93 | 93 / 93, 93 / 93, 92 / 92 |
+
+Through a gateway at 500 payments/s, whose batches form a chain, p99 was 338 and 328 ms in the first two seconds of the stalls, and then 131 to 155 (one run).
+
+## What is left
+
+- **The move takes about 1.5 s,** and the figures above leave that out.
+- **A bank above 2 MB/s,** about 3,500 batches/s of ten transfers, moves only a part, because one node gives another member's clients 20 Mbit/s.
+  On 31 machines, a bank with 10,000 batches/s whose node was in a replay reached 4,300 a second at the next node, with refusals. It needs several substitutes at once.
+- A liar can pass a comparison and then withhold batches. That costs one hedge delay, and the next rival is another voter.
+- A node that is slow only to send is not found, because the copy then speeds up the original.
+- The Python client does not compare nodes, and hedges of large batches are unchanged.
