@@ -70,7 +70,9 @@ does not reach. This generator already groups its writes. With HTTP, which does 
 | The same, 30 of them with `stages = "inline"` | | 78.4 / 99, 78.0 / 92, 78.1 / 109 |
 
 The ranges overlap, but the quiet runs are 0.2 ms slower locally, and 2 ms with 31 voters. The last row shows that the threads are not the cause of the 2 ms.
-Each batch then armed the timer of the chunk interval; a lone batch no longer does, and that was not measured.
+Each batch then armed the timer of the chunk interval; a lone batch no longer does. At e0a20a1, on a shared machine and a RAM disk, the case of 2 cores gave 1.3 / 9, 1.5 / 11 and 1.4 / 9, against 1.3 / 4, 1.4 / 26 and 1.6 / 29 before.
+
+**Two cores gain nothing under overload.** On that machine, at 70,000 batches/s offered, four voters carried 45,500 and 45,300, against 45,000 and 43,300 before. A node's memory was 390 MiB against 245.
 
 ## What failed
 
