@@ -37,6 +37,33 @@ Until it ends, a pause is the same as a freeze, so any limit below the view time
 
 **The one additional view change is inherent.** That seed's leader pauses in the second second of load, before the voters have seen long pauses. With shorter pauses the same seed's pause of 105 ms cost a longest wait of 203 with the view change, and 187 without.
 
+## A leader that answers pings
+
+With the [shuffled order](leader-order.md), one faulty leader still cost a p99 of 309 to 345 in 10 s, and two in a row 451 to 522, against a target of 300.
+The prototype reported a leader once an own batch was 50 ms later than usual. That reached 110 to 265, but a report cannot tell who causes a stall, and faulty lane owners then replaced correct leaders: `lane-restarts` rose from 111 to 296, and `read-marker-flood` from 151 to 343.
+
+The limit is now 60% of the view timeout, about 170 ms, with the allowances above. Only an attack that already holds a correct leader that long can end its view. A reported stall counts as a failed view, so that the next faulty leaders get the reduced limits.
+
+| p99 of 3 s, one run each | Without | With |
+|---|---|---|
+| One faulty leader: `false-cut-ranges`, `silent-leaders`, `small-batch-flood` | 402, 360, 414 | 273, 314, 320 |
+| The same: `forged-batch-flood`, `padded-blocks` | 415, 199 | 415, 199 |
+| Seven in a row, three seeds: `silent-leaders` | 1,218 to 1,228 | 1,145 to 1,153 |
+| The same: `forged-batch-flood`; `padded-blocks` | 1,287 to 1,344; 1,157 to 1,207 | 1,321 to 1,375; 1,157 to 1,207 |
+| `read-marker-flood`, three seeds | 140 to 159 | 145 to 216 |
+
+No report helps against `forged-batch-flood`, whose leader keeps committing for some banks.
+
+## On real processes
+
+One shared machine, three runs that alternate with 0.4.0. These figures include the frozen and the accused banks.
+
+| Longest wait | 0.4.0 | Now |
+|---|---|---|
+| `drill freeze-leader --voters 16 --sites 5` | 461, 408, 537 | 255, 293, 264 |
+| `drill storm-proofs` (p50 about 290) | 2,916, 2,720, 5,145 | 930, 897, 1,040 |
+| The same, the highest p99 of a bank that is not accused | 1,507, 2,376, 1,786 | 610, 614, 602 |
+
 ## What failed
 
 | Attempt | Result |

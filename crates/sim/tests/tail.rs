@@ -51,3 +51,18 @@ fn a_frozen_or_cut_off_leader_is_replaced_before_a_view_timer_expires() {
         assert!(report.view_change_count == 1 && report.others.max_us < 250_000, "{fault:?}: {report}");
     }
 }
+
+/// The view timers alone take over 400 ms.
+#[test]
+fn a_leader_that_answers_pings_and_proposes_nothing_is_reported() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../strategies/silent-leaders.json");
+    let mut strategy = meridel_adversary::strategy::Strategy::read(path.as_ref()).unwrap();
+    strategy.placement.voter_percent = 1;
+    for seed in 0..2 {
+        let report = run_fault(&TailOptions {
+            strategy: Some(strategy.clone()),
+            ..build_options(TailFault::Strategy, seed)
+        });
+        assert!(report.view_change_count == 1 && report.others.max_us < 385_000, "seed {seed}: {report}");
+    }
+}

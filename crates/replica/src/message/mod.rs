@@ -375,7 +375,7 @@ pub enum Message {
     Staging(Box<StagingMessage>),
     StagedProposal(Arc<StagedProposal>),
     CutPreview(Arc<CutPreview>),
-    /// The leader of `view` ignores the sender's ping. It takes 2f + 1 of these to end a view.
+    /// The leader of `view` ignores the sender's ping, or has stalled. It takes 2f + 1 of these to end a view.
     LeaderReport {
         epoch: u64,
         view: u64,

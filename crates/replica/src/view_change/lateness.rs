@@ -47,6 +47,11 @@ impl Lateness {
         self.was_late
     }
 
+    /// Leaves the next leader the same tolerance as after a view that overdue work has ended.
+    pub fn exhaust_tolerance(&mut self, tolerance_us: u64) {
+        self.late_us = self.late_us.max(tolerance_us);
+    }
+
     pub fn enter_view(&mut self) {
         *self = Self { late_us: self.late_us * 7 / 8, reviewed_us: self.reviewed_us, ..Self::default() };
     }

@@ -142,7 +142,10 @@ impl<S: Store> Replica<S> {
     pub(crate) fn review_waiting_work(&mut self) -> Fallible {
         let context = self.build_view_context();
         let waits = self.review_waits(self.pacemaker.compute_wait_limits(&context))?;
-        self.pacemaker.record_waits(&context, waits);
+        self.pacemaker
+            .record_waits(&context, waits)
+            .into_iter()
+            .for_each(|action| self.perform_silence_action(action));
         Ok(())
     }
 
@@ -168,25 +171,30 @@ impl<S: Store> Replica<S> {
         let (context, carriers) = (self.build_view_context(), self.outbox.list_carriers());
         let Self { pacemaker, epoch, peers, inline_work, .. } = self;
         let leaders = KnownLeaders { epoch, peers, inline_work, now_us: context.now_us };
-        for action in pacemaker.review_silence(&context, &leaders, &carriers) {
-            match action {
-                SilenceAction::Ping(bank) => {
-                    self.send_ping(bank);
-                    self.count_event("silence_probes");
-                }
-                SilenceAction::ReportLeader => {
-                    let epoch = self.epoch.membership.get_epoch();
-                    self.send_to_voters(Message::LeaderReport { epoch, view: context.view });
-                    self.due.view_review = true;
-                    self.count_event("leader_reports");
-                }
-                SilenceAction::ReplaceCarrier(bank) => {
-                    self.outbox.repeat_placements(|carrier| carrier == bank, context.now_us);
-                    self.count_event("silent_carriers");
-                }
+        pacemaker
+            .review_silence(&context, &leaders, &carriers)
+            .into_iter()
+            .for_each(|action| self.perform_silence_action(action));
+        self.pacemaker.get_silence_deadline_us()
+    }
+
+    fn perform_silence_action(&mut self, action: SilenceAction) {
+        match action {
+            SilenceAction::Ping(bank) => {
+                self.send_ping(bank);
+                self.count_event("silence_probes");
+            }
+            SilenceAction::ReportLeader => {
+                let epoch = self.epoch.membership.get_epoch();
+                self.send_to_voters(Message::LeaderReport { epoch, view: self.view.number });
+                self.due.view_review = true;
+                self.count_event("leader_reports");
+            }
+            SilenceAction::ReplaceCarrier(bank) => {
+                self.outbox.repeat_placements(|carrier| carrier == bank, self.now.monotonic_us);
+                self.count_event("silent_carriers");
             }
         }
-        self.pacemaker.get_silence_deadline_us()
     }
 
     /// A report that is ahead of this node is dropped. Its sender repeats it.

@@ -203,9 +203,13 @@ impl Pacemaker {
 
     /// Runs before [`Self::reset_view`], if a view ends within its epoch.
     pub(super) fn end_view(&mut self, context: &ViewContext, has_inline_batches: bool) {
-        let (has_entries, is_leader_faulty) =
-            (self.view.first_entry_us.is_some(), self.view.has_invalid_proposal);
-        self.timers.end_view(context, ViewOutcome { has_entries, is_leader_faulty, has_inline_batches });
+        let outcome = ViewOutcome {
+            has_entries: self.view.first_entry_us.is_some(),
+            has_invalid_proposal: self.view.has_invalid_proposal,
+            has_stalled: self.silence.has_reported_stall(context),
+            has_inline_batches,
+        };
+        self.timers.end_view(context, outcome);
         self.silence.end_view(context);
         self.previous_view_started_us = context.view_started_us;
         self.handovers.end_view(&self.summarize_view(context), context.now_us);
@@ -249,8 +253,10 @@ impl Pacemaker {
     }
 
     /// Runs at each tick.
-    pub(super) fn record_waits(&mut self, context: &ViewContext, waits: Waits) {
+    pub(super) fn record_waits(&mut self, context: &ViewContext, waits: Waits) -> Option<SilenceAction> {
         self.view.needs_handover = self.timers.record_waits(context, waits);
+        let stall_us = waits.own_us.max(self.timers.measure_commit_wait_us(context.now_us));
+        self.timers.is_network_timely(context).then(|| self.silence.review_stall(context, stall_us))?
     }
 
     pub(super) fn record_complaint(&mut self, voter: BankId, through_view: u64, now_us: u64) {

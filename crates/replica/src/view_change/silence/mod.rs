@@ -1,7 +1,8 @@
 //! Detects a frozen or cut-off leader or carrier long before a view timer expires. See journal/silent-leaders.md.
 //!
 //! While work waits, a quiet leader or carrier is pinged, and is silent if it does not answer in time. A voter
-//! reports a silent leader. One stalled connection and f liars must not end a view, so that takes 2f + 1 reports.
+//! reports a silent leader, and one whose view stalls. One stalled connection and f liars must not end a view, so
+//! that takes 2f + 1 reports.
 
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,8 @@ const LOAD_WINDOW_US: u64 = 250_000;
 const PAUSE_WINDOW_US: u64 = 15_000_000;
 /// The share of the usual pause that a peer may be silent for.
 const ALLOWED_PAUSE_PERCENT: u64 = 250;
+/// The share of the view timeout from which a voter reports a leader that answers, but gets nothing committed.
+const STALL_PERCENT: u64 = 60;
 const REVIEW_INTERVAL_US: u64 = 10_000;
 const REPORT_LIFETIME_US: u64 = 100_000;
 /// Reports cause no backoff, so without a budget a first cut that fills a slow link would end every view.
@@ -93,6 +96,9 @@ pub(super) struct SilenceDetector {
     window_bytes: WindowedMax,
     /// When each voter, this node included, last reported the current leader.
     reports_us: BTreeMap<BankId, u64>,
+    has_seen_stall: bool,
+    /// The allowance for the load before the current stall.
+    stall_allowance_us: u64,
     budget: RateLimit,
 }
 
@@ -154,7 +160,7 @@ impl SilenceDetector {
     }
 
     pub fn reset_view(&mut self) {
-        self.reports_us.clear();
+        (self.reports_us, self.has_seen_stall) = Default::default();
     }
 
     /// Returns when [`Self::review_peers`] must run again, or `None` if no work waited at the last review.
@@ -212,6 +218,27 @@ impl SilenceDetector {
             }
         }
         actions
+    }
+
+    /// Runs at each tick. `stall_us` is the longest wait of a block for its commit, or of own work for a block.
+    pub fn review_stall(&mut self, context: &ViewContext, stall_us: u64) -> Option<SilenceAction> {
+        if stall_us < context.base_timeout_us / 4 {
+            self.stall_allowance_us = self.compute_load_allowance_us();
+        }
+        let limit_us = (context.base_timeout_us * STALL_PERCENT / 100 + self.stall_allowance_us)
+            .max(context.loaded_round_trip_us + self.compute_allowed_pause_us(context));
+        let watched_us = context.now_us - self.work_since_us?.max(self.resumed_us);
+        // From the view timeout on, this node complains instead.
+        if context.is_leader() || stall_us.min(watched_us) < limit_us || stall_us >= context.base_timeout_us {
+            return None;
+        }
+        self.has_seen_stall = true;
+        self.poll_report(context)
+    }
+
+    /// Returns true if the view ends by reports, and this node has seen it stall.
+    pub fn has_reported_stall(&self, context: &ViewContext) -> bool {
+        self.has_seen_stall && self.is_leader_reported(context)
     }
 
     fn record_review(&mut self, context: &ViewContext) {

@@ -190,3 +190,25 @@ fn the_next_leaders_are_pinged_once_the_leader_s_answer_is_late() {
         Vec::from_iter(fixture.run_for(200).into_iter().filter(|(_, action)| matches!(action, Ping(_))));
     assert_eq!(pings, [(20, Ping(get_bank(1))), (70, Ping(get_bank(2)))]);
 }
+
+#[test]
+fn a_stall_is_reported_from_60_percent_of_the_view_timeout_unless_load_or_pauses_explain_it() {
+    type Case = (&'static str, fn(&mut Fixture), &'static [u64]);
+    let cases: [Case; 5] = [
+        ("nothing", |_| {}, &[180, 230, 280]),
+        ("20,000 batches/s", |fixture| fixture.bytes_per_ms = 11_000, &[230, 280]),
+        ("100,000 batches/s", |fixture| fixture.bytes_per_ms = 55_000, &[]),
+        ("two pausing voters", |fixture| fixture.pause_voters(&[3, 4], 80), &[230, 280]),
+        ("the leader itself", |fixture| fixture.context.own_bank = fixture.context.leader, &[]),
+    ];
+    for (name, prepare, expected_ms) in cases {
+        let mut fixture = Fixture::new();
+        prepare(&mut fixture);
+        fixture.run_for(500);
+        let reports_ms = (1..=40).map(|tick| 10 * tick).filter(|stall_ms| {
+            fixture.run_for(10);
+            fixture.detector.review_stall(&fixture.context, 1000 * stall_ms).is_some()
+        });
+        assert_eq!(Vec::from_iter(reports_ms), expected_ms, "{name}");
+    }
+}

@@ -35,8 +35,9 @@ pub(super) struct Expiry {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct ViewOutcome {
     pub has_entries: bool,
-    /// The leader has failed in a way that no timer shows.
-    pub is_leader_faulty: bool,
+    pub has_invalid_proposal: bool,
+    /// Reports have ended the view before a timer could.
+    pub has_stalled: bool,
     pub has_inline_batches: bool,
 }
 
@@ -141,6 +142,10 @@ impl ViewTimers {
             oldest_pending_us.map(|since_us| context.now_us.min(since_us.saturating_add(grace_us)));
     }
 
+    pub fn measure_commit_wait_us(&self, now_us: u64) -> u64 {
+        self.waiting_since_us.map_or(0, |since_us| now_us - since_us)
+    }
+
     fn has_waited_for(&self, timeout_us: u64, now_us: u64) -> bool {
         self.waiting_since_us.is_some_and(|since_us| now_us >= since_us + timeout_us)
     }
@@ -234,7 +239,11 @@ impl ViewTimers {
     pub fn end_view(&mut self, context: &ViewContext, outcome: ViewOutcome) {
         let was_slow = self.has_expired() && context.now_us - self.expiry_us >= context.base_timeout_us / 2;
         let was_late = self.lateness.was_late();
-        let has_failed = self.has_expired() || was_late || outcome.is_leader_faulty;
+        let has_failed =
+            self.has_expired() || was_late || outcome.has_invalid_proposal || outcome.has_stalled;
+        if outcome.has_stalled {
+            self.lateness.exhaust_tolerance(context.base_timeout_us / 2);
+        }
         // A missed reduced limit says nothing about the regular one.
         let needs_backoff = was_slow || self.find_reduced_limit_us(context).is_none();
         let earlier_count = if is_view_recent(context) { self.failed_view_count } else { 0 };
