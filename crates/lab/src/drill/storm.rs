@@ -86,7 +86,18 @@ pub fn run_storm(drill: &Drill<'_>, variant: Variant) -> Result<()> {
     drill.wait_for_exclusion(&storm.guilty)?;
     drill.update_links("proposals pass", &storm.muted, |faults| faults.drops_proposals = false)?;
     drill.hold_state();
-    drill.measure_longest_wait(start_us, Some(1000.0));
+    drill.measure_longest_wait(start_us, None);
+    // An excluded bank must move its whole load to handoffs, so it has a target of its own.
+    for (banks, is_accused, limit) in [("other", false, 2.0), ("accused", true, 4.0)] {
+        let guilty = storm.guilty.clone();
+        let text = format!("longest wait of the {banks} banks, in commit latencies");
+        drill.add_measure(&text, Some(limit), move |statistics| {
+            let commit_ms =
+                statistics.collect_latencies(select_seconds(0..start_us)).compute_percentiles().p50;
+            let group = statistics.banks.iter().filter(|(bank, _)| guilty.contains(bank) == is_accused);
+            group.map(|(_, latencies)| latencies.compute_percentiles().max).fold(0.0, f64::max) / commit_ms
+        });
+    }
     drill.wait_for_receipt()
 }
 
