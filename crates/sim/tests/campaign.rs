@@ -83,14 +83,14 @@ fn schedules_with_observers_slow_leaders_and_lagging_nodes_keep_their_limits() {
     require_passing_seeds(&[416_908, 428_326, 468_767]);
 }
 
-/// About one run in 12 of this plan misses a limit, so the test does not depend on the timing of one.
+/// About one run in 14 of this plan misses a limit, so the test does not depend on the timing of one.
 /// journal/bugs/campaign-limits.md has the causes.
 #[test]
 #[should_panic(expected = "misses a limit")]
 fn known_issue_rare_schedules_miss_a_limit_on_progress() {
-    let options = ScheduleOptions { plan_seed: Some(23_240), ..ScheduleOptions::default() };
-    for seed in 0..200 {
-        let Some(violation) = run_schedule(seed, &options).violation else { continue };
+    let options = ScheduleOptions { plan_seed: Some(9_713), ..ScheduleOptions::default() };
+    let find_violation = |seed| Some((seed, run_schedule(seed, &options).violation?));
+    if let Some((seed, violation)) = (0..120).into_par_iter().find_map_any(find_violation) {
         assert!(matches!(violation.check, Check::Progress | Check::Throughput), "seed {seed}: {violation}");
         panic!("seed {seed} misses a limit: {violation}");
     }
