@@ -35,6 +35,8 @@ pub(crate) struct ViewContext {
     pub round_trip_us: u64,
     /// At least `round_trip_us`, and follows a new queue sooner.
     pub loaded_round_trip_us: u64,
+    /// Most of this node's links have a queue, as when its own link is full or its host pauses.
+    pub has_queues: bool,
     pub block_interval_us: u64,
     /// The usual time from a block's arrival to its prepare certificate.
     pub prepare_us: u64,
@@ -99,6 +101,7 @@ pub(super) mod testing {
             base_timeout_us: BASE_TIMEOUT_US,
             round_trip_us: 30_000,
             loaded_round_trip_us: 30_000,
+            has_queues: false,
             block_interval_us: 10_000,
             committed_bytes: 0,
             prepare_us: 30_000,

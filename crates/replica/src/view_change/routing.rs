@@ -18,8 +18,8 @@ use crate::{
     state::{EpochState, ViewState},
 };
 
-/// Silence is detected only while most links have a shorter queue.
-const MAX_WATCHED_QUEUE_US: u64 = 10_000;
+/// A shorter queueing delay, in both directions together, is jitter.
+const MIN_QUEUE_US: u64 = 10_000;
 const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
 
 struct KnownLeaders<'a> {
@@ -74,12 +74,18 @@ impl<S: Store> Replica<S> {
             base_timeout_us: self.compute_base_timeout_us(),
             round_trip_us: self.peers.round_trip_us,
             loaded_round_trip_us: self.estimate_round_trip_us(),
+            has_queues: self.has_queues(),
             committed_bytes: self.peers.committed_bytes,
             block_interval_us: self.choose_block_interval_us(),
             prepare_us: self.pacing.get_prepare_us(),
             resend_interval_us: self.compute_resend_interval_us(),
             term_us: 1000 * self.config.settings.leader_term_ms,
         }
+    }
+
+    fn has_queues(&self) -> bool {
+        let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
+        inbound_queue_us + outbound_queue_us >= MIN_QUEUE_US
     }
 
     /// Pings show a new queue only after a round over all voters.
@@ -160,10 +166,8 @@ impl<S: Store> Replica<S> {
             || self.pacemaker.is_awaiting_commit()
             || self.lanes.has_unordered_batches();
         // The margins are shorter than a block's way through relays, and than the queues of single links under congestion.
-        let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
-        let has_short_paths = !self.uses_relays()
-            && inbound_queue_us + outbound_queue_us < MAX_WATCHED_QUEUE_US
-            && !self.outbox.is_congested(self.now.monotonic_us);
+        let has_short_paths =
+            !self.uses_relays() && !self.has_queues() && !self.outbox.is_congested(self.now.monotonic_us);
         if !has_work || !has_short_paths || !self.lanes.is_active() || !self.is_following() {
             self.pacemaker.stop_watching_silence();
             return None;

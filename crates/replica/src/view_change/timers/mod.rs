@@ -21,6 +21,8 @@ use crate::data_path::{
 /// A view has stalled if a block stays uncommitted for this long beyond two view timeouts. Voters that hold a
 /// slow block thus complain, and back off, first.
 const STALL_MARGIN_US: u64 = 1_500_000;
+/// A node whose own links have queues may cause its delays itself, so it waits this many times longer for a handover.
+const QUEUED_HANDOVER_FACTOR: u64 = 4;
 
 /// The timers that have expired at one review.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,6 +60,8 @@ pub(super) struct ViewTimers {
     first_cut_waits_us: BTreeMap<BankId, u64>,
     /// The median of `first_cut_waits_us`, so that one leader's late cut buys the next ones no time.
     first_cut_us: u64,
+    /// A view timeout after this node's links last had queues.
+    queued_until_us: u64,
 }
 
 impl ViewTimers {
@@ -232,7 +236,11 @@ impl ViewTimers {
         if self.lateness.record_review(review, context.now_us) && context.is_root_in_view {
             self.work_backoff.reduce();
         }
-        waits.own_us >= limits.proposal_us && self.lateness.get_overdue_us() >= limits.timeout_us / 2
+        if context.has_lanes && context.has_queues {
+            self.queued_until_us = context.now_us + context.base_timeout_us;
+        }
+        let factor = if context.now_us < self.queued_until_us { QUEUED_HANDOVER_FACTOR } else { 1 };
+        waits.own_us >= limits.proposal_us && self.lateness.get_overdue_us() >= factor * limits.timeout_us / 2
     }
 
     /// Adjusts the backoffs. A quick view change shows that the leader was slow and the network was not.

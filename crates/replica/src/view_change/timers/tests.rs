@@ -90,17 +90,20 @@ fn a_commit_restarts_the_timer_only_within_a_grace_period_of_the_oldest_block() 
 
 #[test]
 fn only_lasting_delays_of_own_work_need_a_handover() {
-    for (own_us, tick_count, expected) in [(200_000, 20, false), (200_000, 30, true), (0, 30, false)] {
+    for (own_us, has_queues, tick_count, expected) in [
+        (200_000, false, 20, false),
+        (200_000, false, 30, true),
+        (0, false, 30, false),
+        (200_000, true, 60, false),
+        (200_000, true, 70, true),
+    ] {
         let mut timers = ViewTimers::default();
-        let mut context = start_view(&mut timers, 0, 0);
-        let results = (0..tick_count).map(|_| {
+        let mut context = ViewContext { has_queues, ..start_view(&mut timers, 0, 0) };
+        let mut needs_handover = false;
+        for _ in 0..tick_count {
             context.now_us += TICK_US;
-            timers.record_waits(&context, Waits { longest_us: 200_000, own_us })
-        });
-        assert_eq!(
-            results.fold(false, |_, needs_handover| needs_handover),
-            expected,
-            "{own_us} {tick_count}"
-        );
+            needs_handover = timers.record_waits(&context, Waits { longest_us: 200_000, own_us });
+        }
+        assert_eq!(needs_handover, expected, "{own_us} {has_queues} {tick_count}");
     }
 }
