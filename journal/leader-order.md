@@ -21,6 +21,8 @@ Figures are the simulated p99 of 10 s in ms, for the five worst strategies, from
 Under a uniform order, a faulty leader starts a run of 2 or more in 20% of cases, of 3 in 3.4%, and of 7 once in 594,000. A unit test checks these shares.
 **A coalition that chooses its members after reading the order still gets 1.2 s in that one rotation.** No public order prevents it, since a voter can behave until its turn. Strategies are placed that way by default, so the tests still meet the worst case. `rotation_offset` places them for another rotation.
 
+The shuffle also changes whom a strategy's placement selects after an exclusion. `forged-forward-flood`, which fills the downlinks of some honest banks, rose from a p99 of 1,592 and 1,064 to 4,171 and 2,988 (4 s, two seeds). Its worst bank waited over 3 s before too. This was not traced.
+
 ## Details
 
 - The timers assume that one of any f + 1 consecutive leaders is correct, which needs distinct leaders across the end of a rotation. The last f leaders are swapped out of the next rotation's first f positions. With n > 3f no swap reaches the last f positions, so any rotation follows from two shuffles, without recursion.

@@ -52,7 +52,13 @@ The limit is now 60% of the view timeout, about 170 ms, with the allowances abov
 | The same: `forged-batch-flood`; `padded-blocks` | 1,287 to 1,344; 1,157 to 1,207 | 1,321 to 1,375; 1,157 to 1,207 |
 | `read-marker-flood`, three seeds | 140 to 159 | 145 to 216 |
 
-No report helps against `forged-batch-flood`, whose leader keeps committing for some banks.
+Over 10 s, in an order whose next leader is correct, as in 80% of orders, the p99 is 257 for `silent-leaders`, 255 for `small-batch-flood`, 213 for `false-cut-ranges` and **333** for `forged-batch-flood` (one run each; before: 320, 345, 339 and 339).
+Runs of two and three faulty leaders cost 441 to 491 and 595 over 3 s. No report helps against `forged-batch-flood`; the cause was not traced.
+
+## The search
+
+1,014 evaluations with 10 voters at 300 batches/s, without floods of batches, started from `constant-complaints` and three other strategies. None violated a check, and none of the 40 findings uses a report.
+The worst replays commit votes, with a p99 of 790 ms in 2 s.
 
 ## On real processes
 

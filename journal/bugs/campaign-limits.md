@@ -58,7 +58,7 @@ Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker]
 
 ## Open
 
-`known_issue_rare_schedules_miss_a_limit_on_progress` is expected to fail. It ends at its first failing seed, and a change to the replica can shift them all. No fix was tried for these, except as noted.
+No fix was tried for these, except as noted. [The last section](#plans-instead-of-seeds) has the test and the current state.
 
 | Seeds that fail at 0c54459 | What the trace shows |
 |---|---|
@@ -88,3 +88,19 @@ The times to the last answer are from dcb8d30 with the limit lifted. I did not t
 
 The upgrade now closes an epoch, and every eighth schedule draws cancellations and freezes. At 2ed2b61, 2 of the seeds 0 to 23,999 miss a limit, and none breaks a safety rule. Neither was traced.
 Seed 21659 commits at 21% of the link, where 25% is required, and seed 23240 has a wait of 5,010 ms. Seed 1590 passes, but waits 46 s, against 14 s at b0a7539.
+
+## Plans instead of seeds
+
+A failing seed passes after any change of timing, so a list of seeds showed neither a fix nor a regression. `campaign --plan-seed SEED` keeps the seed's cluster, faulty voters and mix of actions, and varies the rest, which gives a failure rate.
+
+| Plan | Failed runs with the shuffled order | Later, with silence reports and the new windows | Cause |
+|---|---|---|---|
+| 21659 | 0 of 24 | not run | |
+| 23240 | 2 of 24 | 0 of 60 | Not traced |
+| 597186 | 6 of 24 | 1 of 12 | 30 voters on 10 Mbit/s with timeouts of 50 ms and terms of 100 ms |
+| 9713 | not run | 7 of 100 | See below |
+
+With the shuffled order alone, seeds 1,000 to 24,999 had one miss (4849), and one failure of the reference model's allowance check (18475). The longest wait was 18 s, in seed 1590. In the later state, seeds 0 to 11,999 had one miss (9713), and the longest wait was 7.9 s.
+
+**9713 is open**, and `known_issue_rare_schedules_miss_a_limit_on_progress` runs its plan. One of seven voters is down, so the quorum needs all others. Under overload on 10 Mbit/s, one owner has ranges of up to 89 kB, whose six copies take 430 ms, and its votes wait behind them.
+The view timeout follows the median link's queue, which stays short, so correct leaders fail with "no commit". A timeout that follows the queue of the slowest link that the quorum needs has not been tried.
