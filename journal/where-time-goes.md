@@ -88,3 +88,8 @@ but 31 at the target's rates do not fit on it. Where do 31 machines end now, and
 
 Two switches gain 3 to 20 ms in the simulator: `lane_broadcast` and `prompt_commit`. Both send more packets, which cost nothing on loopback, and on one machine the shared disk decides p99.
 Do they gain on five sites at 2,000 batches/s? That needs 31 machines, but only 2 cores each.
+
+## Question 5
+
+The first second at 100,000 batches/s became slower between questions 2 and 3. One suspect is the nodes' new use of huge pages, whose first touch is costly on a fresh virtual machine and cheap on a long-running one.
+A node touches the same memory at any voter count, so seven machines can answer it.
