@@ -20,7 +20,7 @@ Between sites a commit vote waits for the next prepare vote's packet. After a vi
 | An epoch change | 169 to 205 | 176 to 184 |
 | The storm, banks that are not accused | 1,848 to 2,030 | 1,973 to 2,629 |
 
-**Alone, the delayed timeout makes the storm worse.** Each wave's block now commits, so there are four epoch changes instead of two, and each dropped the lanes and their windows. It gains only with lanes that outlast an epoch.
+**Alone, the delayed timeout makes the storm worse.** Each wave's block now commits, so there are four epoch changes instead of two, and each dropped the lanes and their windows. It gains only with lanes that outlast an epoch. With those, the storm's longest wait is 527 to 545, and an epoch change's 127 to 130.
 
 ## Always at once
 

@@ -55,6 +55,17 @@ The limit is now 60% of the view timeout, about 170 ms, with the allowances abov
 Over 10 s, in an order whose next leader is correct, as in 80% of orders, the p99 is 257 for `silent-leaders`, 255 for `small-batch-flood`, 213 for `false-cut-ranges` and **333** for `forged-batch-flood` (one run each; before: 320, 345, 339 and 339).
 Runs of two and three faulty leaders cost 441 to 491 and 595 over 3 s. No report helps against `forged-batch-flood`; the cause was not traced.
 
+## All strategies
+
+41 strategies ran for 4 s each, against commit b526a24. All changes of the data path since then are included. Two have a p99 over 1.2 times higher:
+
+| Strategy | Before | Now | |
+|---|---|---|---|
+| `lane-restarts` | 101 | 134 | No view changes |
+| `lanes-to-leader`, four seeds | 424 to 474, with 7 view changes | 357 to 650, with 10 | 417 to 699 and 8 without stall reports. Faulty owners stall correct leaders here, so they can cause stall reports, unlike reports of silence. |
+
+`forged-batch-flood` (1,004 to 1,301) and [`forged-forward-flood`](leader-order.md) (1,592 to 3,177) were worse in an earlier run, and were not repeated.
+
 ## The search
 
 1,014 evaluations with 10 voters at 300 batches/s, without floods of batches, started from `constant-complaints` and three other strategies. None violated a check, and none of the 40 findings uses a report.

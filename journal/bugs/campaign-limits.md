@@ -100,7 +100,7 @@ A failing seed passes after any change of timing, so a list of seeds showed neit
 | 597186 | 6 of 24 | 1 of 12 | 30 voters on 10 Mbit/s with timeouts of 50 ms and terms of 100 ms |
 | 9713 | not run | 7 of 100 | See below |
 
-With the shuffled order alone, seeds 1,000 to 24,999 had one miss (4849), and one failure of the reference model's allowance check (18475). The longest wait was 18 s, in seed 1590. In the later state, seeds 0 to 11,999 had one miss (9713), and the longest wait was 7.9 s.
+With the shuffled order alone, seeds 1,000 to 24,999 had one miss (4849), and one failure of the reference model's allowance check (18475). The longest wait was 18 s, in seed 1590. In the later state, seeds 0 to 11,999 had one miss (9713), and the longest wait was 7.9 s. At 55aad83, seeds 12,000 to 23,999 had none, and the longest wait was 8.7 s.
 
 **9713 is open**, and `known_issue_rare_schedules_miss_a_limit_on_progress` runs its plan. One of seven voters is down, so the quorum needs all others. Under overload on 10 Mbit/s, one owner has ranges of up to 89 kB, whose six copies take 430 ms, and its votes wait behind them.
 The view timeout follows the median link's queue, which stays short, so correct leaders fail with "no commit". A timeout that follows the queue of the slowest link that the quorum needs has not been tried.
