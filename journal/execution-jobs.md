@@ -56,9 +56,7 @@ A vote without the state root would remove execution from the path altogether, b
 A block of one batch now hashes at most 1,180 bytes more with 512 members than with 8 (`block_cost.rs`). The accounts' root is the same tree as before. Rules 2 and 3 hash the other lists whole, so only rules 4 hash their roots.
 The first version indexed a page eight times for each transfer, and `apply_transfer` rose from 0.13 to 0.32 us; it is 0.16 now. Still linear in the members: a block with a proof or a motion, a bank's first chain link or cancellation, and a checkpoint.
 
-**Huge pages** were off because they double a small node's memory, which matters only when 31 nodes share a machine. A node now uses them unless it listens on loopback. Other commands still do not.
-The measurement advised the allocator's arena from a preloaded library, on a local cluster.
-**Open:** the first second on 31 fresh machines was slower at 2338bd7 than at 611e414. Huge pages are one of many changes between the two, and make a node touch 30% more new memory, which is costly there. No run has separated them.
+**Huge pages** were off because they double a small node's memory, which matters only when 31 nodes share a machine. Commit 3fbba3c turned them on. They are off again, because they slow the first second on fresh machines ([where-time-goes.md](where-time-goes.md#question-5)).
 
 ## What failed
 

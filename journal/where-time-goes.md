@@ -84,12 +84,57 @@ Commit 611e414, by the same method, on other machines; 4 of them had IFMA. One r
 The own lane now comes first, stalling hosts carry no handoffs, a client leaves a slow node, and large blocks are screened in parallel. Seven voters on one machine answer 30,000 batches/s through a killed and a paused leader,
 but 31 at the target's rates do not fit on it. Where do 31 machines end now, and what happens with 44% from one bank, or with a site frozen?
 
+### Result (ms)
+
+Commit 2338bd7, by the same method. All machines had IFMA, but they were busier: the median had 0.4 cores of steal, and a tenth over 1.4. One run of 8 to 14 s each. No run had a violation or an unanswered batch.
+
+| Offered batches/s | 100,000 | 150,000 of one | 260,000 of one | 100,000, 44% from one bank | 100,000, a site paused for 3 s |
+|---|---|---|---|---|---|
+| Receipts in a later second | all | all | 229,000-252,000 | 94,000-112,000 | 87,000-102,000 |
+| Refused | 0.7% | 0.04% | 4% | 2.4% | 4% |
+| p50 / p99, against the limit of 63 | 136 / 966 | 105 / 478 | 239 / 6,029 | 171 / 4,477 | 147 / 7,725 |
+| p99 of the first second; of the median bank | 2,736; 254 | 1,950; 211 | 2,736; 373 | 2,605; 256 | 1,892; 1,253 |
+| A typical batch: outbox, proposal, data, execution, prepare, sync, commit | 0, 67, 3, 2, 22, 8, 23 | 0, 49, 3, 2, 18, 5, 21 | 2, 75, 12, 14, 42, 10, 28 | 0, 72, 8, 8, 25, 9, 22 | 0, 64, 3, 2, 30, 6, 28 |
+| The slowest 1% | 448, 200, 40, 23, 23, 9, 23 | 184, 116, 139, 65, 27, 5, 17 | 240, 198, 427, 247, 6, 3, 10 | 378, 153, 100, 128, 19, 2, 7 | 214, 1,073, 10, 4, 160, 15, 125 |
+| The median block commits at half / 90% / the last of the machines | 69 / 73 / 901 | 63 / 65 / 232 | 63 / 65 / 311 | 76 / 92 / never | 68 / 72 / never |
+| The node's cores, median / busiest | 2.6 / 3.5 | 2.2 / 3.0 | 3.0 / 3.9 | 2.4 / 3.2 | 2.2 / 3.1 |
+| Mbit/s, median / busiest; disk busy, median | 338 / 962; 34% | 152 / 813; 28% | 317 / 599; 24% | 354 / 1,141; 29% | 355 / 1,060; 29% |
+
+- **The cold start became worse.** At 100,000 the largest bank needed 1.3 s to reach its rate, while blocks took 90 to 125 ms to commit. Its outbox filled, and refused. See question 5.
+- **The last machines** again had 2 to 4 cores of steal. Each now costs mainly its own bank. But with 44% from one bank, the node of a bank with 10,000 batches/s fell into a replay, and its client needed 6 s to move that rate elsewhere.
+
 ## Question 4
 
 Two switches gain 3 to 20 ms in the simulator: `lane_broadcast` and `prompt_commit`. Both send more packets, which cost nothing on loopback, and on one machine the shared disk decides p99.
 Do they gain on five sites at 2,000 batches/s? That needs 31 machines, but only 2 cores each.
 
+### Result (p50 / p99 in ms)
+
+Commit 2338bd7. Three rounds of 14 s in the order of the table; Jolteon ran for 10 s. The worst machine of a run had 0.4 to 1.1 of its 2 cores stolen.
+
+| | Round 1 | Round 2 | Round 3 | Busy cores of the median machine |
+|---|---|---|---|---|
+| 0.4.0 | 82 / 119 | 79 / 124 | 78 / 121 | 0.69-0.74 |
+| Defaults | 81 / 165 | 77 / 102 | 80 / 102 | 0.71-0.77 |
+| `lane_broadcast` | 84 / 133 | 82 / 125 | 78 / 99 | 0.83-0.86 |
+| `prompt_commit` | 75 / 115 | 80 / 126 | 78 / 219 | 0.82-0.85 |
+| Both | 78 / 121 | 76 / 109 | 76 / 122 | 0.92-0.95 |
+| Jolteon | 117 / 149 | 117 / 147 | 119 / 170 | not measured |
+
+Neither switch is confirmed, so both stay off. Together they gain about 3 ms at the median for 28% more processor time, and p99 follows the hosts' steal more than any setting.
+
 ## Question 5
 
 The first second at 100,000 batches/s became slower between questions 2 and 3. One suspect is the nodes' new use of huge pages, whose first touch is costly on a fresh virtual machine and cheap on a long-running one.
 A node touches the same memory at any voter count, so seven machines can answer it.
+
+### Result (ms)
+
+Commit 2338bd7 on seven machines of 8 cores, 30 ms apart, at 100,000 batches/s for 4 s. The runs alternated, without huge pages first. The worst machine of a run had 0.9 to 4.8 cores of steal.
+
+| | p99 of the first second | p99 of the run | The median node's cores |
+|---|---|---|---|
+| Without huge pages | 3,506, 367, 463, 709 | 2,980, 357, 4,006, 3,273 | 2.1-2.6 |
+| With them | 2,753, 3,588, 3,785, 2,474 | 2,990, 8,253, 2,775, 1,528 | 2.0-2.4 |
+
+Apart from each machine's first run, the first second was four to ten times as slow with huge pages, so they are off again. They do not explain the later seconds, in which six of the eight runs had a p99 of over 2 s.

@@ -146,7 +146,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    meridel_node::allow_huge_pages(false);
     let matches = Arguments::command().get_matches();
     let Arguments { json, command } =
         Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());

@@ -82,7 +82,6 @@ fn run_command(Arguments { json, command }: Arguments) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    meridel_node::allow_huge_pages(false);
     match run_command(Arguments::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -13,7 +13,7 @@ mod pool;
 mod startup;
 
 pub use config::*;
-pub use startup::{allow_huge_pages, run_node};
+pub use startup::run_node;
 
 const _: () = assert!(!meridel_types::HAS_SIMULATED_SIGNATURES, "a node must not use simulated signatures");
 

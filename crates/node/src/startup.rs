@@ -48,8 +48,7 @@ pub fn run_node(config_path: &Path, interceptor: Option<Box<dyn Interceptor>>) -
     let config = NodeConfig::read(config_path)?;
     let log_writer = LogWriter::start().context("cannot start the log thread")?;
     install_subscriber(config.log, log_writer.clone());
-    // The nodes of a local cluster share one machine's memory.
-    allow_huge_pages(!config.network.listen.ip().is_loopback());
+    restrict_huge_pages();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(run_until_signal(config_path, config, interceptor));
     match &result {
@@ -60,11 +59,14 @@ pub fn run_node(config_path: &Path, interceptor: Option<Box<dyn Interceptor>>) -
     result
 }
 
-/// Allows or forbids transparent huge pages for this process. The allocator asks for them, which saves a loaded node
-/// 9% of its CPU time and more than doubles the memory of an idle program. See journal/execution-jobs.md.
-pub fn allow_huge_pages(is_allowed: bool) {
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_allowed) {
-        warn!(%error, is_allowed, "cannot change the use of transparent huge pages");
+fn restrict_huge_pages() {
+    // Huge pages for the whole heap more than double the resident memory (journal/peer-network.md). In
+    // the kernel's mode `madvise`, only the duplicate table's filters get them.
+    let huge_page_mode = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+    if !huge_page_mode.is_ok_and(|mode| mode.contains("[madvise]"))
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        warn!(%error, "cannot disable transparent huge pages");
     }
 }
 
