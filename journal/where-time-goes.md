@@ -138,3 +138,7 @@ Commit 2338bd7 on seven machines of 8 cores, 30 ms apart, at 100,000 batches/s f
 | With them | 2,753, 3,588, 3,785, 2,474 | 2,990, 8,253, 2,775, 1,528 | 2.0-2.4 |
 
 Apart from each machine's first run, the first second was four to ten times as slow with huge pages, so they are off again. They do not explain the later seconds, in which six of the eight runs had a p99 of over 2 s.
+
+## Question 6
+
+No run so far has lasted beyond one leader's term, or reached a large merge of the duplicate table. Do 31 machines hold 100,000 batches/s of ten transfers and 150,000 of one for 60 s, beside Jolteon and 0.4.0?
