@@ -30,4 +30,4 @@ The shuffle also changes whom a strategy's placement selects after an exclusion.
 - A vote needs the leader of its view, so the signer caches the current and the next rotation. Another view costs two shuffles, which is linear in n and needs no hash.
 - The epoch's first rules fix the order, and the upgrade to version 4 closes its epoch. An order that changed within an epoch would give one view two leaders.
 
-Two simulator tests had depended on the order by chance. One waited seven terms for a given leader, which can now take two rotations. The other compared two catch-ups, of which one now drew a late detection of the crash.
+Two simulator tests had depended on the order by chance. One waited seven terms for a given leader, which can now take two rotations. The other, `catch_up_is_as_fast_if_the_peers_use_smaller_blocks`, is unchanged and still depends on chance: the simulator reports one crash in four up to 300 ms late, and the test fails if only its second restart draws a long delay.

@@ -90,8 +90,17 @@ fn schedules_with_observers_slow_leaders_and_lagging_nodes_keep_their_limits() {
 fn known_issue_rare_schedules_miss_a_limit_on_progress() {
     let options = ScheduleOptions { plan_seed: Some(9_713), ..ScheduleOptions::default() };
     let find_violation = |seed| Some((seed, run_schedule(seed, &options).violation?));
-    if let Some((seed, violation)) = (0..120).into_par_iter().find_map_any(find_violation) {
-        assert!(matches!(violation.check, Check::Progress | Check::Throughput), "seed {seed}: {violation}");
-        panic!("seed {seed} misses a limit: {violation}");
+    for first_seed in (0..120).step_by(8) {
+        let violations: Vec<_> =
+            (first_seed..first_seed + 8).into_par_iter().filter_map(find_violation).collect();
+        for (seed, violation) in &violations {
+            assert!(
+                matches!(violation.check, Check::Progress | Check::Throughput),
+                "seed {seed}: {violation}"
+            );
+        }
+        if let Some((seed, violation)) = violations.first() {
+            panic!("seed {seed} misses a limit: {violation}");
+        }
     }
 }

@@ -86,7 +86,7 @@ pub fn run_storm(drill: &Drill<'_>, variant: Variant) -> Result<()> {
     drill.wait_for_exclusion(&storm.guilty)?;
     drill.update_links("proposals pass", &storm.muted, |faults| faults.drops_proposals = false)?;
     drill.hold_state();
-    drill.measure_longest_wait(start_us, None);
+    drill.measure_longest_wait(start_us, Some(1000.0));
     // An excluded bank must move its whole load to handoffs, so it has a target of its own.
     for (banks, is_accused, limit) in [("other", false, 2.0), ("accused", true, 4.0)] {
         let guilty = storm.guilty.clone();

@@ -274,15 +274,10 @@ fn catch_up_is_as_fast_if_the_peers_use_smaller_blocks() -> TestResult {
     let mut cluster = Cluster::new(config, 1);
     cluster.start_and_settle()?;
     commit_batches(&mut cluster, 200, 40)?;
-    // The peers can notice a crash late, which would delay one catch-up and not the other.
-    let empty_disk = |cluster: &mut Cluster| {
-        cluster.break_disk(NODE, DiskFault::Empty);
-        cluster.run_for(SECOND_US)
-    };
-    empty_disk(&mut cluster)?;
+    cluster.break_disk(NODE, DiskFault::Empty);
     let equal_us = measure_catch_up(&mut cluster, 5 * SECOND_US)?;
     cluster.settle()?;
-    empty_disk(&mut cluster)?;
+    cluster.break_disk(NODE, DiskFault::Empty);
     cluster.set_settings(NODE, own_settings);
     measure_catch_up(&mut cluster, equal_us + 10 * MILLISECOND_US).map(drop)
 }
