@@ -31,6 +31,17 @@ A test found that such a payment kept its old cause in its report; it now gets t
 
 ## Result
 
-On the shared machine, p50 fell from 303 to 118 ms, and p99 after the first second from 370 to 146 ms. With all files on a RAM disk they were 94 and 106 ms, so the six syncs of a payment cost 24 to 40 ms there.
+1,500 a second for 15 s, with 30 ms round trips, in the three alternating runs of [the store](gateway-store.md#result). In ms:
+
+| | p50 | p99 of the median second | p99 of the whole run |
+|---|---|---|---|
+| Before both changes | 285, 274, 282 | 356, 337, 342 | 386, 353, 368 |
+| After | 79, 81, 90 | 88, 91, 111 | 258, 252, 306 |
+| A direct client | 74, 74, 78 | 80, 80, 85 | 81, 81, 87 |
+
+So the target of 1.5 times a direct client's p99 holds once payments flow, and **is missed for a short run as a whole**. The first payments after a start or an idle second wait for up to two rounds, and a streak is known only in the third: about 0.4 s, or 3% of this run.
+Two remedies are not built. Reads while the gateway is idle would widen the second in which a payment is signed into an outage to all times. A ledger that records every bank's last batch would save the first rounds.
+
+On a shared machine with a busy disk, p50 was 118 ms, and 94 ms with all files on a RAM disk. A payment waits for three commits of two syncs each; queueing its check behind its admission would save one.
 
 The bound of 1,024 payments in flight would have capped the rate at 10,000 a second with a latency of 100 ms. It is now 2 MiB, about what 20,000 transfers took before.

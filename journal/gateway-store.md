@@ -53,8 +53,22 @@ I first guessed that `write_bytes` overstated the writes by whole folios. `wchar
 
 ## Result
 
-With `meridel-lab bench --gateway` on the shared machine, a gateway settled 10,000 pacs.008 a second with 3.4 cores and 4.8 kB of writes each, and 100,000 CSV transfers a second.
+`benchmarks/gateway` on a quiet machine with 32 cores, 8 of them for the gateway, in three alternating runs. The old commit is the last one before this store, since 2cb60cb's lab cannot load a gateway.
+Its journal is that of 2cb60cb, and its nodes lack the changes between the two. The host took CPU time from the second and the third new run, and from no old one.
+
+| Offered | f9163c2 | 6eafd36 |
+|---|---|---|
+| 10,000 pacs.008 a second for 5 s | 3,584, 3,938 and 3,926 a second | All, with p50 17, 20 and 101 ms; 5.9, 5.7 and 4.5 kB written for each |
+| 30,000 a second for 4 s | Not run | 17,765, 11,401 and 14,802 a second; at most 499 MiB |
+| 1,500 a second | 64 to 68 kB written for each | 17 to 25 kB, since a small group still writes several pages |
+| 100 files of 1,000 rows a second for 4 s | 178 to 212 of 400 within the senders' timeout | All, with p99 78, 152 and 95 ms |
+| 300 such files a second for 5 s | Not run | All within 14 s, but only 64 a second while new ones arrived (one run) |
+
+**The run of 5.3 million payments through a gateway has no result.** It was to offer 10,000 a second for 530 s, and reached my time limit of 660 s before its report. I do not know whether the gateway fell behind, the host's
+contention slowed it, or the history check took the rest. So the rate, the memory and the restart of a whole gateway at that size are unmeasured. `benchmarks/gateway endurance` repeats it.
 
 ## What stands in the way
 
-On the shared machine it ends at about 12,500 messages a second. The journal's thread is then 75% busy, and its largest costs are cache misses: in the filters, the memtable and the allocator.
+- At its limit the journal's thread is 75% busy, and its largest costs are cache misses: in the filters, the memtable and the allocator. A file's keys could be probed together, run by run.
+- Under overload, admissions and refusals share that thread equally with the work on accepted payments.
+- `meridel submit` beside a gateway at full load reads up to two memtables from the log, and again after each flush. That is not measured.

@@ -1,6 +1,9 @@
 //! Damage to each file of the journal.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use meridel_types::Hash;
 
@@ -21,6 +24,14 @@ fn accept_payments(cluster: &Cluster) {
 
 fn checkpoint_log(path: &Path) {
     rusqlite::Connection::open(path).unwrap().execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+}
+
+/// Waits until the first rows of the log are in a run, and returns its path.
+fn wait_for_run(path: &Path) -> PathBuf {
+    let connection = rusqlite::Connection::open(path).unwrap();
+    wait_until(|| !connection.prepare("SELECT 1 FROM log WHERE number = 1").unwrap().exists([]).unwrap());
+    let mut paths = fs::read_dir(path.parent().unwrap()).unwrap().map(|entry| entry.unwrap().path());
+    paths.find(|path| path.to_str().unwrap().contains("-run-")).unwrap()
 }
 
 fn change_file(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
@@ -138,25 +149,31 @@ fn random_bit_flips_stop_the_gateway_or_change_no_payment() {
 fn damaged_index_does_not_hide_a_settled_uetr() {
     let mut cluster = Cluster::start_at_noon();
     let number = 0x1234_5678_9abc;
-    cluster.submit_batch(cluster.build_batch("first", &[(number, 700)]));
-    assert_eq!(cluster.start_gateway(0).post_json("", &build_json("second", &[(1, 1)])).status, 200);
-    let path = cluster.get_journal_path(0);
-    checkpoint_log(&path);
-    change_file(&path, |content| flip_after_pattern(content, &build_uetr(number).0, 12));
+    // The other transfers put the UETR in the middle of a run, which no start reads.
+    let others = (1..5000).flat_map(|other| [(other, 1), (0xffff_0000_0000 + other, 1)]);
+    cluster.submit_batch(cluster.build_batch("first", &Vec::from_iter(others.chain([(number, 700)]))));
+    let (gateway, path) = (cluster.start_gateway(0), cluster.get_journal_path(0));
+    let second = build_json("second", &Vec::from_iter((6000..8000).map(|other| (other, 1))));
+    assert_eq!(gateway.post_json("", &second).status, 200);
+    let run_path = wait_for_run(&path);
+    drop(gateway);
+    // Its last copy is in the block of the index. The one before is in the list of the keys to prune.
+    change_file(&run_path, |content| {
+        let offset = content.windows(6).rposition(|bytes| bytes == &build_uetr(number).0[10..]).unwrap();
+        content[offset + 2] ^= 0x40;
+    });
     cluster.advance_clock(9 * DAY_S);
 
-    let message = change_creation_date(&build_pacs("pacs.009", "again", &[(number, 7)]), 9);
-    let send_message = |gateway: Gateway| {
-        let answer = gateway.try_call("/v1/payments", Some(("application/xml", &message)));
-        assert!(answer.as_ref().is_none_or(|answer| matches!(answer.status, 202 | 503)), "{answer:?}");
-        gateway.wait_for_failure()
-    };
-    let output = cluster.try_start_gateway(0, CONFIG).map_or_else(|output| output, send_message);
-    assert!(output.contains("damaged"), "{output}");
+    let build_message = |id, number| change_creation_date(&build_pacs("pacs.009", id, &[(number, 7)]), 9);
+    let (gateway, message) = (cluster.start_gateway(0), build_message("again", number));
+    assert_eq!(gateway.post_xml("", &build_message("control", 5001)).list_codes(), ["ACSC"]);
+    let answer = gateway.try_call("/v1/payments", Some(("application/xml", &message)));
+    assert!(answer.as_ref().is_none_or(|answer| matches!(answer.status, 202 | 503)), "{answer:?}");
+    assert!(gateway.wait_for_failure().contains("damaged"));
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_xml("", &message).list_codes(), ["AM05"]);
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 701);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 9998 - 2000 - 2 * 700);
 }
 
 /// A file of 10,000 transfers fills the log far enough for the gateway to write a run.
@@ -166,20 +183,12 @@ fn damaged_or_missing_run_fails_a_backup_and_stops_the_gateway() {
     let (gateway, path) = (cluster.start_gateway(0), cluster.get_journal_path(0));
     let file = build_json("file", &Vec::from_iter((1..=10_000).map(|number| (number, 1))));
     assert_eq!(gateway.post_json("", &file).to_json()["status"], "settled");
-    let count_rows = || {
-        let connection = rusqlite::Connection::open(&path).unwrap();
-        connection
-            .query_row("SELECT count(*) FROM log WHERE number = 1", [], |row| row.get::<_, i64>(0))
-            .unwrap()
-    };
-    wait_until(|| count_rows() == 0);
+    let run_path = wait_for_run(&path);
     let (config_path, backup_path) = (gateway.get_config_path(), path.with_file_name("backup"));
     drop(gateway);
     assert_eq!(cluster.start_gateway(0).post_json("", &build_json("copy", &[(5000, 1)])).status, 409);
     meridel_gateway::create_backup(&config_path, &path.with_file_name("intact")).unwrap();
 
-    let mut paths = fs::read_dir(path.parent().unwrap()).unwrap().map(|entry| entry.unwrap().path());
-    let run_path = paths.find(|path| path.to_str().unwrap().contains("-run-")).unwrap();
     let assert_backup_failure = || {
         let error = meridel_gateway::create_backup(&config_path, &backup_path).err().unwrap();
         assert!(format!("{error:#}").contains("damaged") && !backup_path.exists(), "{error:#}");
