@@ -35,3 +35,19 @@ The last row's second half mattered most. Every lane is full in its first round 
 
 Other lanes still report queues at a start, so an origin's handoffs were held to what it had just committed, and then to its allowance at each carrier. With 45% from one bank, 1,505 batches were refused in the first second.
 An equal share of a second of the ledger's rate, on top of that limit, left about 1,250. Three times the allowance as well left 13 to 39.
+
+## Busy hosts
+
+On 31 noisy machines the first second at 100,000 batches/s still had a p99 of 1 s or more. The simulator shows the same once every host pauses most of the time:
+`tail none --mbit 2000 --processor-cost 10 --transfers 70 --rate 16000 --warmup 0 --duration 1 --pauses-per-minute 12000 --min-pause-ms 7 --pause-exponent 3`. One late sample pauses the ramp for a second.
+A tolerant ramp takes the greater of the sample and its moving average, and below half the target grows to the size that would meet 80% of it.
+
+| Ramp | p99 of two seeds; refused | Cost |
+|---|---|---|
+| Strict | 918-1,084; 2,238-2,826 | |
+| **Tolerant once the ledger carries 20 Mbit/s** (the default) | 875-885; 1,579-1,776 | None found |
+| **Always tolerant** (`fast_links`) | 378-423; 51-69 | 8 kB batches on 10 Mbit/s: p50 1,606-2,018 instead of about 1,500 |
+| Tolerant until a delay of twice the target | 383-420; 51-69 | None on 10 Mbit/s. On 100 Mbit/s one bank's burst overshot: 964 ms instead of 624, and `a_chain_passes_carriers_that_drop_its_links` failed. Holding a round trip after each ramp did not cure that. |
+| The same, with the average multiplied at each ramp | 930-942 (one seed) | That test still failed |
+
+**What stands in the way.** The first samples cannot tell 5 ms of a busy host from 5 ms of a 100 Mbit/s link, and the first 200 ms decide the backlog. A probe of the link while the ledger is idle could; it was not tried. `fast_links` has not run on separate machines.

@@ -29,6 +29,8 @@ pub(crate) struct LoadLimits {
     pub origin_bytes: u64,
     /// What a sender without junk may have uncommitted at each carrier, whatever it has earned there.
     pub allowance_bytes: u64,
+    /// The rate is beyond what the slowest supported links carry.
+    pub are_links_fast: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,6 +61,7 @@ impl LoadMeter {
             optimistic_bytes: MIN_OPTIMISTIC_BYTES.max(compute_lane_bytes(OPTIMISTIC_US)),
             origin_bytes: self.compute_bytes(ORIGIN_US).saturating_sub(SLOW_ORIGIN_BYTES),
             allowance_bytes: compute_lane_bytes(ALLOWANCE_US),
+            are_links_fast: self.compute_bytes(ORIGIN_US) > SLOW_ORIGIN_BYTES,
         }
     }
 }

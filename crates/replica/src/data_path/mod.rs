@@ -35,7 +35,7 @@ use crate::{
     data_path::{
         carrier::{Carrier, SenderRole},
         lanes::{Cutter, Lanes, Quorums, VerificationResult},
-        load_meter::MIN_OPTIMISTIC_BYTES,
+        load_meter::{LoadLimits, MIN_OPTIMISTIC_BYTES},
         outbox::Route,
         packets::Packet,
         pulls::Pulls,
@@ -409,7 +409,8 @@ impl<S: Store> Replica<S> {
         self.packets.detect_stalls(self.compute_spacing_us(), now_us);
         let timing = self.get_timing();
         let limits = self.pacing.compute_limits();
-        self.lanes.set_max_credit_bytes(limits.max_credit_bytes);
+        let are_links_fast = limits.are_links_fast || self.config.settings.fast_links;
+        self.lanes.set_limits(&LoadLimits { are_links_fast, ..limits });
         self.outbox.set_load_bytes(limits.origin_bytes);
         self.carrier.set_min_allowance_bytes(limits.allowance_bytes);
         self.lanes.update_window(self.choose_block_interval_us(), &timing);

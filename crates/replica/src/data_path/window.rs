@@ -5,9 +5,12 @@
 const GAIN_PERMILLE: i64 = 100;
 /// Until the delay has first reached half its target, a step is this many times as large.
 const START_FACTOR: i64 = 3;
-/// With a delay of at most 15% of the target, a ramping window adds this many times its size, and stays below the target.
+/// With a delay of at most 15% of the target, a ramping window adds three times its size, and stays below the target.
 const RAMP_ERROR_PERMILLE: i64 = 850;
-const RAMP_FACTOR: u64 = 3;
+const MAX_RAMP_PERMILLE: u64 = 3_000;
+/// A window that tolerates jitter ramps below half the target, to the size that would meet this part of it.
+const TOLERANT_TARGET_PERMILLE: u64 = 800;
+const SMOOTHED_STEP_COUNT: u64 = 16;
 /// No ramp follows half the target delay for this long, because a full link has samples without a delay too.
 const RAMP_PAUSE_US: u64 = 1_000_000;
 /// Two steps in a round trip overshoot by a fifth at most before the delay shows them.
@@ -28,7 +31,10 @@ pub(crate) struct Window {
     is_starting: bool,
     can_ramp: bool,
     was_full: bool,
-    is_delay_negligible: bool,
+    /// What the next step adds to a full window, or 0 if the delay allows no ramp.
+    ramp_permille: u64,
+    is_jitter_tolerated: bool,
+    smoothed_delay_us: u64,
     next_ramp_us: u64,
 }
 
@@ -45,7 +51,9 @@ impl Window {
             is_starting: true,
             can_ramp: false,
             was_full: false,
-            is_delay_negligible: true,
+            ramp_permille: MAX_RAMP_PERMILLE,
+            is_jitter_tolerated: false,
+            smoothed_delay_us: 0,
             next_ramp_us: 0,
         }
     }
@@ -62,7 +70,7 @@ impl Window {
 
     /// Returns true if the window multiplies as soon as it has been full.
     pub fn is_ramping(&self) -> bool {
-        self.can_ramp && self.is_delay_negligible && self.size < self.max
+        self.can_ramp && self.ramp_permille > 0 && self.size < self.max
     }
 
     pub fn get_size(&self) -> u64 {
@@ -71,6 +79,11 @@ impl Window {
 
     pub fn reset_size(&mut self) {
         (self.size, self.max_growth) = (self.initial, 0);
+    }
+
+    /// Busy hosts delay packets on idle links. Slow links must not tolerate that: their queues are as uneven.
+    pub fn set_jitter_tolerance(&mut self, is_tolerated: bool) {
+        self.is_jitter_tolerated = is_tolerated;
     }
 
     pub fn set_max(&mut self, max: u64) {
@@ -99,9 +112,19 @@ impl Window {
         if error_permille <= 500 {
             self.next_ramp_us = now_us + RAMP_PAUSE_US;
         }
-        self.is_delay_negligible = error_permille >= RAMP_ERROR_PERMILLE && now_us >= self.next_ramp_us;
+        self.smoothed_delay_us = ((SMOOTHED_STEP_COUNT - 1) * self.smoothed_delay_us
+            + delay_us.min(2 * target_us))
+            / SMOOTHED_STEP_COUNT;
+        self.ramp_permille = if self.is_jitter_tolerated {
+            let delay_us = delay_us.max(self.smoothed_delay_us).max(1);
+            let fitting_permille = (TOLERANT_TARGET_PERMILLE * target_us / delay_us).saturating_sub(1000);
+            if 2 * delay_us <= target_us { fitting_permille.min(MAX_RAMP_PERMILLE) } else { 0 }
+        } else {
+            u64::from(error_permille >= RAMP_ERROR_PERMILLE && now_us >= self.next_ramp_us)
+                * MAX_RAMP_PERMILLE
+        };
         if max_growth > 0 && std::mem::take(&mut self.was_full) && self.is_ramping() {
-            self.size = self.max.min(self.size + RAMP_FACTOR * self.size.min(max_growth));
+            self.size = self.max.min(self.size + self.ramp_permille * self.size.min(max_growth) / 1000);
         } else if max_growth > 0 || error_permille < 0 {
             let gain_permille = GAIN_PERMILLE * if self.is_starting { START_FACTOR } else { 1 };
             let change = self.size as i64 * gain_permille * error_permille / 1_000_000;
@@ -158,6 +181,22 @@ mod tests {
             window.mark_full();
             window.adjust(0, 40_000, delay_us, 10_000);
             assert_eq!(window.get_size(), expected, "{delay_us} {used_bytes} {max}");
+        }
+    }
+
+    #[test]
+    fn only_a_window_that_tolerates_jitter_ramps_after_a_late_sample() {
+        // The tolerance, the delay that follows one of 8 ms against a target of 10 ms, and the expected size.
+        for (is_tolerated, delay_us, expected) in
+            [(false, 0, 11_000), (true, 0, 40_000), (true, 4_000, 20_000), (true, 6_000, 10_400)]
+        {
+            let mut window = Window::new(2_000, 10_000, 50_000).with_ramp(true);
+            window.set_jitter_tolerance(is_tolerated);
+            window.adjust(0, 40_000, 8_000, 10_000);
+            window.allow_growth(10_000);
+            window.mark_full();
+            window.adjust(20_000, 40_000, delay_us, 10_000);
+            assert_eq!(window.get_size(), expected, "{is_tolerated} {delay_us}");
         }
     }
 }

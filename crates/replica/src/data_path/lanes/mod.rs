@@ -34,7 +34,7 @@ pub use verification::{VerificationJob, VerificationResult};
 
 use crate::{
     Acknowledgments, LaneData, LaneId, LaneRange, LaneStatus, MAX_SMALL_BATCH_BYTES, SizeClass, Status,
-    data_path::timing::Timing,
+    data_path::{load_meter::LoadLimits, timing::Timing},
 };
 
 /// Above 10,000 transfers with the longest references.
@@ -184,9 +184,9 @@ impl Lanes {
         !self.lanes.is_empty()
     }
 
-    pub fn set_max_credit_bytes(&mut self, max_bytes: u64) {
-        self.max_credit_bytes = max_bytes;
-        self.senders.iter_mut().for_each(|sender| sender.set_max_window_bytes(max_bytes));
+    pub fn set_limits(&mut self, limits: &LoadLimits) {
+        self.max_credit_bytes = limits.max_credit_bytes;
+        self.senders.iter_mut().for_each(|sender| sender.set_limits(limits));
     }
 
     fn compute_max_unresolved_bytes(&self, class: SizeClass) -> u64 {

@@ -10,6 +10,7 @@ use super::{
 use crate::{
     LaneData, LaneStatus, MAX_DIRECT_BATCH_BYTES, SizeClass,
     data_path::{
+        load_meter::LoadLimits,
         timing::{Timing, select_reached_value},
         window::Window,
     },
@@ -133,9 +134,10 @@ impl Sender {
             && self.get_end().saturating_sub(self.quorum_end) <= self.window.get_size() * 3 / 2
     }
 
-    pub fn set_max_window_bytes(&mut self, max_bytes: u64) {
-        self.window.set_max(max_bytes);
-        self.preference.set_max(max_bytes);
+    pub fn set_limits(&mut self, limits: &LoadLimits) {
+        self.window.set_max(limits.max_credit_bytes);
+        self.window.set_jitter_tolerance(limits.are_links_fast);
+        self.preference.set_max(limits.max_credit_bytes);
     }
 
     pub fn adjust_window(&mut self, lane: &Lane, interval_us: u64, timing: &Timing) {
