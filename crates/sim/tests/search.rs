@@ -376,3 +376,19 @@ fn voters_pull_withheld_ranges_and_keep_their_leader_at_peak_load() {
         "{report}"
     );
 }
+
+/// See journal/stalling-owners.md.
+#[test]
+#[should_panic(expected = "the flood delays a batch")]
+fn known_issue_flooding_leaders_delay_one_bank_for_seconds() {
+    let strategy = Strategy::read(&Path::new(STRATEGY_DIRECTORY).join("forged-forward-flood.json")).unwrap();
+    let measure_wait_us = |seed| {
+        let options = LoadOptions { duration_s: 4, drain_s: 3, seed, ..LoadOptions::default() };
+        let mut cluster = options.build_cluster();
+        cluster.start_and_warm_up().unwrap();
+        cluster.set_strategy(&strategy).unwrap();
+        cluster.run_load(&options, |_, _| Ok(())).unwrap().total.latencies.max_us
+    };
+    let waits_us: Vec<_> = (1..4).into_par_iter().map(measure_wait_us).collect();
+    assert!(waits_us.iter().all(|us| *us < 2 * SECOND_US), "the flood delays a batch: {waits_us:?} us");
+}
