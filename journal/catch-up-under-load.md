@@ -20,6 +20,8 @@ A prototype with larger constants alone reached 29,000 entries a second.
 | Open requests | A window in bytes that doubles in each round trip while responses are quick; each peer earns its part | A target from the view timeout, which grows with the queue that the window causes |
 | The next certificate | In the response to the last range, with a consistency proof from the present root | A page for each round. Its proof starts at the own size, which a running replay has left. It also empties the pipeline. |
 | When to take lane data | When the rest takes 60 ms and three round trips, at the measured rate | A number of bytes: 32 MiB are 0.15 s here and 27 s on 10 Mbit/s. Ledger time: a leader chooses it. |
+| Blocks kept for pulls | 32 MiB. At 100 MB/s that is one view timeout, after which a node catches up instead. By calculation. | 16 MiB, which end before that timeout. 64 MiB, which hold about 80 MB more of decoded batches. |
+| Bytes of a download | 32 MiB: 0.2 s of replay, which covers the detection of a slow server and one more round trip | |
 | Execution | Up to four chained jobs on the executor's thread | Inline: 7 us for each entry on the ordering thread |
 | Duplicate lookups | Kept | Skipping them for batches that settled whole would save about 30%, but the replay would no longer notice a certified double payment. |
 | Serving | On the ordering thread, one range at a time | A thread of its own needs a shared reader of the history. Each range is bounded, and the servers' threads rose by about a tenth of a core. A cold read still waits there. |
@@ -44,10 +46,20 @@ On a quiet machine of 32 cores with the stores on a RAM disk, at 100,000 batches
 | Pause | Voting again after |
 |---|---|
 | 2 s | 4.4 s and 3.8 s, without a violation |
-| 60 s | 84 s. **The drill did not end:** after it had killed another voter, it saw no new receipt for 130 s, and was stopped. |
+| 60 s | 84 s and 74 s. **Both runs then lost their load.** |
 
-The second result has no known cause, since the run kept no log. The generator was at its limit in the short runs (calls started up to 0.5 s late), and
-repeats every refused batch, so it may have fallen behind its schedule. Then the load was also below 100,000.
+In the first of those the drill killed another voter, saw no new receipt for 130 s, and was stopped. The second sampled the nodes' metrics:
+
+| Seconds | The ledger | The nodes |
+|---|---|---|
+| 0 to 60, the pause | 100,000 a second | |
+| 60 to 130, the replay at about 155,000 a second | 91,000, falling to 77,000 | The paused node refuses its bank. No peer is throttled. |
+| 130 to 140, **before** the kill at 138 | 2,000 | Two nodes return 200,000 errors each. The view stays. |
+| 140 to 164 | 700 to 43,000 | The three intact ones have the same size and view, and get few requests. A certificate has the paused voter's vote. |
+
+So consensus worked in that run, and the kill was not the trigger. The errors' code was not recorded. Two guesses are untested: the allowance for unsettled
+transfers, which the load's repeated UETRs nearly use up at this rate, and the generator, which was at its limit and repeats every refused batch. Neither history check finished.
+A pause of 60 s at 30,000 a second passed, and the node voted after 26 s.
 
 ## What failed
 
