@@ -42,6 +42,11 @@ Simulated, 31 voters on five sites, beside 20 small batches a second; `crates/si
 **It costs** 20 to 30 ms for a stream of 70 kB batches on fast links, whose direct window was warm. Seven paused voters on fast links can cost more than before, since each level of the tree needs its own timeout.
 Four files of seven voters on 2 Mbit/s gain nothing or lose a quarter: direct copies already used most uplinks there, and four random trees load them unevenly.
 
+**Real processes.** 31 nodes on one shared machine, behind the lab's relays of 10 Mbit/s and five sites (`bench --sites 5 --link-mbit-s 10 --rate 20 --large-batch 10000 --duration-s 1`). That batch has no references, and is about a quarter of the size.
+It took 1.8, 2.1 and 2.1 s, and the slowest small batch 142 to 173 ms. Before, in one run, it had no receipt when the run ended after 10 s, and the slowest small batch took 116 ms.
+
+**Campaign.** 1,500 schedules passed in which 8% of the batches had 4,000 transfers, in a build with that one change. The usual schedules have one large batch in 5,000.
+
 ## What failed on the way
 
 | Attempt | Result | Cause and fix |

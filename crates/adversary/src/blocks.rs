@@ -47,6 +47,7 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::LaneReference(_)
         | Message::ChunkRequest(_)
         | Message::Chunks(_)
+        | Message::ChildCut(_)
         | Message::Acknowledgments(_)
         | Message::Handoff { .. }
         | Message::PullRequest(_)

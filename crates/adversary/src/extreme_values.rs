@@ -301,6 +301,7 @@ impl ExtremeValues {
                     false => self.mutate_sequence(ranges, Self::mutate_range),
                 }
             }
+            Message::ChildCut(child_cut) => self.mutate_cut(Arc::make_mut(&mut Arc::make_mut(child_cut).cut)),
             Message::Status(status) => self.mutate_status(status),
             Message::LaneData(data) => self.mutate_lane_data(Arc::make_mut(data)),
             Message::LaneReference(reference) if self.context.random.random_bool(0.25) => {

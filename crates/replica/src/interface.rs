@@ -97,6 +97,11 @@ pub struct Settings {
     /// Only the simulator changes it.
     #[serde(skip)]
     pub relay_count: Option<usize>,
+    /// With more voters than this, and at most 256, only so many hubs own lanes, and the others hang below them.
+    /// That shortens the latency of 151 simulated voters. It is off, and only the simulator sets it, because nothing
+    /// replaces a failed hub yet. Every node needs the same value. See journal/hubs-and-trees.md.
+    #[serde(skip)]
+    pub hub_count: Option<usize>,
     /// The size at which a leader stops adding work to a block, and catch-up to a response.
     pub target_block_bytes: usize,
     /// A starting peer that lacks at least this many entries gets a snapshot. An epoch counts as 100 more.
@@ -123,6 +128,7 @@ impl Default for Settings {
             lane_broadcast: false,
             fast_links: false,
             relay_count: None,
+            hub_count: None,
             target_block_bytes: 2 << 20,
             snapshot_distance: 20_000,
             min_execution_job_bytes: None,

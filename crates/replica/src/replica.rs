@@ -23,6 +23,7 @@ use crate::{
     execution::{Executor, Previews},
     jobs::{JobResult, TableJobResult},
     ordering::{chain::Chain, deferred::Deferred, monitor::Monitor},
+    overlay::{collector::Collector, table::Overlay},
     peers::{Peers, health::Health},
     persistence::log::LogState,
     queries::{latency::LatencyMeter, reads::Reads, requests::Requests},
@@ -68,6 +69,8 @@ pub struct Replica<S> {
     pub(crate) recovery: Recovery,
     pub(crate) pacemaker: Pacemaker,
     pub(crate) peers: Peers,
+    pub(crate) overlay: Overlay,
+    pub(crate) collector: Collector,
     pub(crate) outbox: Outbox,
     pub(crate) carrier: Carrier,
     pub(crate) lanes: Lanes,
@@ -119,6 +122,8 @@ impl<S: Store> Replica<S> {
         let lanes = Lanes::new(0, quorums, None, Hash::ZERO);
         let mut replica = Self {
             view: ViewState::new(&epoch, now.monotonic_us),
+            overlay: Overlay::default(),
+            collector: Collector::default(),
             outbox: Outbox::new(config.bank),
             carrier: Carrier::default(),
             continuity: Continuity::default(),
@@ -304,6 +309,9 @@ impl<S: Store> Replica<S> {
                 }
                 return self.handle_certificate(sender, certificate);
             }
+            Message::Aggregate(aggregate) if self.overlay.has_trees() => {
+                return self.handle_subtree_votes(sender, aggregate);
+            }
             Message::Aggregate(aggregate) => self.handle_aggregate(sender, aggregate)?,
             Message::TimeoutCertificate(timeouts) => self.handle_timeout_certificate(sender, timeouts)?,
             Message::Complaint { through_view, .. } => self.handle_complaint(sender, *through_view),
@@ -321,6 +329,7 @@ impl<S: Store> Replica<S> {
             &Message::Site(site) => _ = self.peers.by_bank.entry(sender).and_modify(|peer| peer.site = site),
             Message::Cut(cut) => return self.handle_cut(sender, cut),
             Message::CutPreview(preview) => self.handle_preview(sender, preview),
+            Message::ChildCut(child_cut) => return self.handle_child_cut(sender, child_cut),
             Message::Status(status) => self.handle_status(sender, status),
             Message::LaneData(data) => self.handle_lane_data(sender, data),
             Message::LaneReference(reference) => self.handle_lane_reference(sender, reference),
@@ -405,6 +414,7 @@ impl<S: Store> Replica<S> {
         self.run_timed_step(Timer::Deliveries, |replica| Ok(replica.repair_deliveries()))?;
         self.run_timed_step(Timer::Pulls, |replica| Ok(replica.pull_missing_blocks()))?;
         self.run_timed_step(Timer::Aggregates, |replica| Ok(replica.send_aggregates()))?;
+        self.run_timed_step(Timer::SubtreeVotes, |replica| Ok(replica.send_subtree_votes()))?;
         self.run_timed_step(Timer::Bulk, |replica| Ok(replica.send_bulk()))?;
         self.run_timed_step(Timer::Packets, |replica| Ok(replica.send_packets()))?;
         // Deferred messages arrive after admission and verification have run.

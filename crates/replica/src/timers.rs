@@ -16,6 +16,7 @@ pub(crate) enum Timer {
     Deliveries,
     Pulls,
     Aggregates,
+    SubtreeVotes,
     Bulk,
     Chunks,
     /// Must stay the last, because it gives the size of the table.

@@ -13,7 +13,7 @@ const FAULTY_NODES: [NodeIndex; 7] = [8, 11, 14, 17, 20, 23, 26];
 struct Case {
     voter_count: usize,
     link_mbit_s: u64,
-    /// About 186 bytes each.
+    /// About 182 bytes each.
     transfer_count: usize,
     /// Each bank submits `batch_count` batches, each once its previous one has a receipt.
     bank_count: usize,

@@ -44,6 +44,9 @@ struct ScheduleArguments {
     /// The number of voters in every schedule [default: drawn from the seed]
     #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(4..=1000))]
     voters: Option<usize>,
+    /// Use lanes with this many hubs, and trees below them.
+    #[arg(long)]
+    hubs: Option<usize>,
     /// Takes the cluster, its faulty voters and the mix of actions from this seed, to repeat a rare failure.
     #[arg(long)]
     plan_seed: Option<u64>,
@@ -157,6 +160,7 @@ impl LoadArguments {
 impl ScheduleArguments {
     fn build_options(&self, is_traced: bool) -> ScheduleOptions {
         ScheduleOptions {
+            hub_count: self.hubs,
             voter_count: self.voters,
             plan_seed: self.plan_seed,
             is_traced,

@@ -434,7 +434,7 @@ impl MessageKind {
             Message::LeaderReport { .. } => Self::LeaderReport,
             Message::Fragment(_) => Self::Fragment,
             Message::Site(_) => Self::Site,
-            Message::Cut(_) | Message::CutPreview(_) => Self::Cut,
+            Message::Cut(_) | Message::ChildCut(_) | Message::CutPreview(_) => Self::Cut,
             Message::Status(_) => Self::Status,
             Message::LaneData(_) | Message::LaneReference(_) | Message::Chunks(_) => Self::LaneData,
             Message::Acknowledgments(_) | Message::ChunkRequest(_) => Self::Acknowledgments,

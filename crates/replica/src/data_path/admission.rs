@@ -180,7 +180,7 @@ impl<S: Store> Replica<S> {
                 !is_banned(bank)
                     && match self.has_lanes() {
                         // This node may have lost its vote since the handoff arrived.
-                        true => self.lanes.is_active() && self.carrier.has_capacity(bank, class, now_us),
+                        true => self.owns_lanes() && self.carrier.has_capacity(bank, class, now_us),
                         // The view may have ended since the handoff arrived.
                         false => {
                             self.is_leader()

@@ -87,7 +87,7 @@ mod tests {
 
     #[test]
     fn only_a_high_rate_raises_the_credit_and_the_optimistic_range() {
-        let quorums = Quorums { voter_count: 31, quorum: 24, fault_bound: 7 };
+        let quorums = Quorums { voter_count: 31, quorum: 24, fault_bound: 7, hub_count: None };
         // The MB a second, and the expected KiB of credit and of an optimistic range.
         for (rate, expected) in [(0, (264, 16)), (7, (264, 16)), (55, (693, 110)), (500, (1_057, 1_008))] {
             let meter = LoadMeter { peak_bytes: rate * AVERAGING_US, ..LoadMeter::default() };

@@ -83,7 +83,9 @@ impl<S: Store> Replica<S> {
 
     /// Runs at a start, in each new epoch, and when the data path changes. Origins place again what restarted lanes lose.
     pub(crate) fn restart_data_path(&mut self) {
-        let (quorums, has_lanes) = (Quorums::from(&*self.epoch.membership), self.has_lanes());
+        self.rebuild_overlay();
+        let (table, has_lanes) = (self.overlay.get_table().clone(), self.has_lanes());
+        let quorums = Quorums { hub_count: table.count_hubs(), ..Quorums::from(&*self.epoch.membership) };
         let (epoch, own_bank) = (self.epoch.membership.get_epoch(), self.config.bank);
         let own_index = self.find_voter(own_bank).filter(|_| has_lanes);
         let voter_map = self.continuity.enter_epoch(epoch, has_lanes && self.pacing.has_lanes());
@@ -100,19 +102,24 @@ impl<S: Store> Replica<S> {
             self.lanes = Lanes::new(epoch, quorums, own_index, seed);
             (self.cutter, self.carrier) = (Cutter::new(&self.lanes), Carrier::default());
         }
+        self.lanes.set_table(table);
         self.pulls = Pulls::new(quorums);
         self.pulls
             .set_owners((0..quorums.voter_count).map(|voter| self.epoch.get_bank(voter as _)).collect());
         self.pacing.enter_epoch(quorums, has_lanes);
         self.inline_work.set_voter_count(quorums.voter_count);
         self.inline_work.set_lanes(has_lanes);
-        self.carrier.set_voter_count(quorums.voter_count);
-        self.outbox.enter_epoch(self.lanes.is_active(), quorums.fault_bound);
+        self.carrier.set_voter_count(quorums.count_owners());
+        self.outbox.enter_epoch(self.owns_lanes(), quorums.fault_bound);
         let is_lost = |carrier| voter_map.is_none() || self.epoch.membership.find_index(carrier).is_none();
-        self.packets.set_voters(&self.epoch.other_voters, own_bank);
+        self.packets.set_voters(self.overlay.get_other_hubs(&self.epoch.other_voters), own_bank);
         self.packets.drop_handoffs(is_lost);
         self.packets.expedite_packets();
         self.outbox.repeat_placements(is_lost, self.now.monotonic_us);
+    }
+
+    pub(crate) fn owns_lanes(&self) -> bool {
+        self.lanes.is_active() && self.overlay.get_parent().is_none()
     }
 
     /// Returns true for a message of an earlier epoch that concerns lanes which have continued.
@@ -324,7 +331,7 @@ impl<S: Store> Replica<S> {
             );
         }
         let mut routes = Vec::with_capacity(self.epoch.membership.get_voter_count());
-        if self.lanes.is_active() {
+        if self.owns_lanes() {
             let (grant_bytes, is_saturated) =
                 (self.compute_grant_bytes(own_bank, class), self.is_lane_saturated(class));
             // A lane with capacity takes a batch before the next is placed.
@@ -345,7 +352,8 @@ impl<S: Store> Replica<S> {
         for voter in (first_index..self.epoch.membership.get_voter_count()).chain(0..first_index) {
             let bank = self.epoch.get_bank(voter as _);
             // The lane of a proven liar ends with the epoch.
-            if self.peers.is_connected(bank)
+            if self.overlay.get_table().is_hub(voter)
+                && self.peers.is_connected(bank)
                 && !self.inline_work.has_proof(bank)
                 && !self.pacemaker.is_silent(bank)
             {
@@ -450,6 +458,10 @@ impl<S: Store> Replica<S> {
             && leader != self.config.bank
             && !self.peers.is_near(leader);
         let broadcast_us = self.packets.get_sent_us(leader) + BROADCAST_SPACING_US;
+        if self.overlay.has_trees() {
+            let leaders = [self.view.leader, leader].map(|bank| self.find_voter(bank));
+            self.lanes.set_leaders(leaders, self.now.monotonic_us);
+        }
         for voter in self.lanes.list_waiting_voters() {
             let bank = self.epoch.get_bank(voter as _);
             if is_broadcast {
@@ -457,6 +469,8 @@ impl<S: Store> Replica<S> {
                 continue;
             }
             let spacing_us = match bank == leader {
+                // A hub's packets already fill its tunnel, and the leader's most of all.
+                _ if self.overlay.has_trees() => spacing_us,
                 true if is_local => local_spacing_us,
                 true if !self.peers.is_near(leader) => LEADER_SPACING_US,
                 // The owner's vote would carry them, but may itself wait for another owner's bytes.
@@ -473,7 +487,11 @@ impl<S: Store> Replica<S> {
         if has_started
             || (!self.chain.ledger.is_halted() && self.lanes.is_reminder_due(self.now.monotonic_us))
         {
-            self.epoch.other_voters.iter().for_each(|bank| self.packets.request_reply(*bank, spacing_us));
+            let banks = match self.lanes.count_own_bytes(SizeClass::Large) {
+                0 if self.overlay.has_trees() => self.list_hubs_and_leader(leader),
+                _ => self.epoch.other_voters.clone(),
+            };
+            banks.into_iter().for_each(|bank| self.packets.request_reply(bank, spacing_us));
         }
     }
 

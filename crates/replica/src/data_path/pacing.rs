@@ -27,6 +27,7 @@ const EFFICIENT_BYTES_PER_VOTER: u64 = 1_800;
 /// In blocks for each 100 s.
 const MIN_BLOCK_RATE: u64 = 1_600;
 const MAX_BLOCK_RATE: u64 = 20_000;
+const MAX_TREE_INTERVAL_US: u64 = 60_000;
 const WIDE_AREA_DEPTH: u64 = 12;
 /// Overlapping small blocks on a local network costs more than it gains. Large ones overlap sending and executing.
 const LARGE_BLOCK_BYTES: usize = 96 << 10;
@@ -156,7 +157,11 @@ impl Pacing {
     /// Returns the least time between two blocks.
     pub fn choose_interval_us(&self, settings: &Settings, timing: &Timing) -> u64 {
         let mut interval_us = INTERVAL_PER_VOTER_US * self.get_voter_count();
-        if self.has_lanes && timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US {
+        if self.quorums.hub_count.is_some() {
+            // A hub's work for each block does not fall with the load, and shows in the prepare time.
+            interval_us =
+                interval_us.max(MAX_TREE_INTERVAL_US.min(self.smoothed_prepare_us / BLOCKS_PER_PREPARE_TIME));
+        } else if self.has_lanes && timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US {
             // Bursts lengthen the prepare time, so only a queue on the link may lengthen the interval much.
             let max_us = timing.inbound_queue_us.max(timing.round_trip_us / 2);
             let prepare_us = self.smoothed_prepare_us.max(timing.round_trip_us);
@@ -170,6 +175,7 @@ impl Pacing {
     /// Returns how many blocks may lack their prepare certificate.
     pub fn choose_depth(&self, settings: &Settings, timing: &Timing) -> u64 {
         let depth = match self.has_lanes {
+            true if self.quorums.hub_count.is_some() => WIDE_AREA_DEPTH,
             true if timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US => WIDE_AREA_DEPTH,
             true if self.last_block_bytes >= LARGE_BLOCK_BYTES => LARGE_BLOCK_DEPTH,
             _ => 1 + self.get_voter_count() / VOTERS_PER_OVERLAPPING_BLOCK,

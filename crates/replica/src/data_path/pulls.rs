@@ -181,6 +181,14 @@ impl Pulls {
         }
     }
 
+    /// The parent that has sent the cut of `key` supplies its small ranges unasked, and holds the others.
+    pub fn record_parent(&mut self, key: BlockKey, parent: BankId) {
+        if let Some(block) = self.missing.get_mut(&key) {
+            block.asked.push(parent);
+            block.sources.push(parent);
+        }
+    }
+
     /// Returns when the block became known.
     pub fn remove_block(&mut self, key: BlockKey) -> Option<u64> {
         self.missing.remove(&key)?.known_us

@@ -82,6 +82,14 @@ pub struct CutPreview {
     pub ranges: Vec<LaneRange>,
 }
 
+/// A cut that a hub has assembled, for a child, which holds no small lane.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChildCut {
+    pub cut: std::sync::Arc<Cut>,
+    /// Those of the small lanes.
+    pub ranges: PullResponse,
+}
+
 /// The verified ranges that the sender holds, for the leader.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgments {

@@ -383,6 +383,7 @@ pub enum Message {
     LaneReference(LaneReference),
     ChunkRequest(ChunkRequest),
     Chunks(Arc<Chunks>),
+    ChildCut(Arc<ChildCut>),
 }
 
 impl From<StagingMessage> for Message {
@@ -408,6 +409,7 @@ impl Message {
             | Self::HandoverGrant { epoch, .. } => Some(*epoch),
             Self::Relay(relay) => Some(relay.message.get_header().epoch),
             Self::Cut(cut) => Some(cut.proposal.header.epoch),
+            Self::ChildCut(child_cut) => Some(child_cut.cut.proposal.header.epoch),
             Self::StagedProposal(staged) => Some(staged.proposal.header.epoch),
             Self::LaneData(data) => Some(data.epoch),
             Self::LaneReference(reference) => Some(reference.epoch),
@@ -429,6 +431,7 @@ impl Message {
             | Self::StagedProposal(_)
             | Self::PullResponse(_)
             | Self::Chunks(_)
+            | Self::ChildCut(_)
             | Self::SyncResponse(_)
             | Self::EntryResponse(_)
             | Self::RepairResponse { .. }

@@ -248,7 +248,7 @@ impl<S: Store> Replica<S> {
                 .for_each(|bank| self.packets.schedule_packet(*bank, self.now.monotonic_us));
             let preview =
                 CutPreview { epoch, view, parent_height, parent_hash, time_ms: input.time_ms, ranges };
-            self.send_to_voters(Message::CutPreview(Arc::new(preview)));
+            self.send_message(self.get_other_hubs().to_vec(), Message::CutPreview(Arc::new(preview)));
         }
     }
 
@@ -300,7 +300,9 @@ impl<S: Store> Replica<S> {
             self.lanes.record_cut(&ranges);
             let proposal =
                 Proposal { payload: inline, justification: proposal.justification.clone(), ..**proposal };
-            self.send_to_voters(Message::Cut(Arc::new(Cut { proposal, ranges, credit_bytes })));
+            let cut = Arc::new(Cut { proposal, ranges, credit_bytes });
+            self.send_message(self.get_other_hubs().to_vec(), Message::Cut(Arc::clone(&cut)));
+            self.send_child_cut(&cut, contents);
         } else if self.view.last_proposal.is_none() {
             self.send_message(self.epoch.collect_other_members(), Message::Proposal(Arc::clone(proposal)));
         } else {

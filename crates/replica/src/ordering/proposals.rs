@@ -301,6 +301,9 @@ impl<S: Store> Replica<S> {
                 },
             );
             self.feed_observer(&header, Message::Proposal(Arc::clone(&copy)));
+            if lanes.is_none() {
+                self.send_to_children(header.view, || Message::Proposal(Arc::clone(&copy)));
+            }
             let (displaced, displaced_bytes) =
                 self.pulls.keep_block(key, copy, contents.unwrap_or_default(), byte_count);
             self.release_memory(displaced_bytes, displaced);

@@ -106,6 +106,10 @@ impl<S: Store> Replica<S> {
             self.send_message(recipients, message);
             return Ok(());
         }
+        if self.overlay.has_trees() {
+            self.send_message(Vec::from_iter(self.overlay.get_parent()), message);
+            return self.handle_vote(self.config.bank, &vote).map(drop);
+        }
         let (mut voters, now_us) = (self.epoch.other_voters.clone(), self.now.monotonic_us);
         // The votes of a fast quorum can fill a slow downlink, and leave none of it for catch-up.
         voters.retain(|bank| !self.peers.by_bank.get(bank).is_some_and(|peer| peer.needs_catch_up));
@@ -170,6 +174,7 @@ impl<S: Store> Replica<S> {
         match recorded {
             Recorded::Repeated(earlier) => self.report_statements(sender, voter, [*earlier, signed]),
             Recorded::First { is_quorum } => {
+                self.collect_subtree_vote(voter, &statement);
                 self.answer_conflicting_vote(sender, &statement);
                 let key = (rank.height, statement.block_hash);
                 let is_missing = self.chain.find_block(key).is_none();
@@ -267,6 +272,7 @@ impl<S: Store> Replica<S> {
 
     /// Adopts a new certificate on a held block.
     pub(crate) fn adopt_certificate(&mut self, certificate: Verified<Certificate>) -> Fallible {
+        self.send_to_children(certificate.header.view, || Message::Certificate(certificate.to_arc()));
         if certificate.kind == StatementKind::Commit {
             return self.commit_block(certificate);
         }

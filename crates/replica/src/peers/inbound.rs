@@ -55,6 +55,9 @@ impl<S: Store> Replica<S> {
         let routine_bytes = match message {
             _ if self.epoch.membership.find_index(sender).is_none() => 0,
             Message::Vote(_) | Message::Status(_) => cost_bytes,
+            Message::Aggregate(_) if self.overlay.has_trees() => {
+                cost_bytes.min(MESSAGE_COSTS[0] + MAX_ACKNOWLEDGMENTS_BYTES)
+            }
             Message::Acknowledgments(_) => cost_bytes.min(MESSAGE_COSTS[0] + MAX_ACKNOWLEDGMENTS_BYTES),
             Message::LaneData(data) if data.bytes.len() >= MIN_ROUTINE_DATA_BYTES => {
                 cost_bytes - data.bytes.len()

@@ -165,9 +165,11 @@ impl<S: Store> Replica<S> {
         let has_work = self.has_waiting_work()
             || self.pacemaker.is_awaiting_commit()
             || self.lanes.has_unordered_batches();
-        // The margins are shorter than a block's way through relays, and than the queues of single links under congestion.
-        let has_short_paths =
-            !self.uses_relays() && !self.has_queues() && !self.outbox.is_congested(self.now.monotonic_us);
+        // The margins are shorter than a block's way through relays or trees, and than the queues of single links under congestion.
+        let has_short_paths = !self.uses_relays()
+            && !self.overlay.has_trees()
+            && !self.has_queues()
+            && !self.outbox.is_congested(self.now.monotonic_us);
         if !has_work || !has_short_paths || !self.lanes.is_active() || !self.is_following() {
             self.pacemaker.stop_watching_silence();
             return None;

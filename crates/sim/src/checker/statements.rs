@@ -145,6 +145,7 @@ impl Checker {
             | Message::LaneReference(_)
             | Message::ChunkRequest(_)
             | Message::Chunks(_)
+            | Message::ChildCut(_)
             | Message::Acknowledgments(_)
             | Message::Handoff { .. }
             | Message::CutPreview(_)
@@ -240,8 +241,21 @@ impl Checker {
                     .try_for_each(|commit| self.observe_certificate(&commit.certificate))?;
                 return Ok(Some(Trigger::SyncResponse));
             }
-            Message::Aggregate(_)
-            | Message::Complaint { .. }
+            // A hub sends its own vote only in an aggregate, which can leave after its timeout.
+            Message::Aggregate(aggregate) => {
+                let Statement { epoch, kind, block_hash, .. } = aggregate.statement;
+                let own_index = self.find_membership(epoch)?.find_index(crate::get_bank(bank_index));
+                if own_index.is_some_and(|index| aggregate.votes.signers.contains(index)) {
+                    self.record_statement(
+                        bank_index,
+                        epoch,
+                        aggregate.statement.get_rank(),
+                        kind,
+                        block_hash,
+                    )?;
+                }
+            }
+            Message::Complaint { .. }
             | Message::HandoverRequest { .. }
             | Message::HandoverGrant { .. }
             | Message::LeaderReport { .. }
@@ -258,6 +272,7 @@ impl Checker {
             | Message::LaneReference(_)
             | Message::ChunkRequest(_)
             | Message::Chunks(_)
+            | Message::ChildCut(_)
             | Message::Acknowledgments(_)
             | Message::Handoff { .. }
             | Message::CutPreview(_)

@@ -14,6 +14,8 @@ use crate::{
     },
 };
 
+/// With trees a lane carries the batches of several voters, and blocks are rarer.
+const OPTIMISTIC_HUB_BYTES: u64 = 64 << 10;
 /// A lane is not prompt once its acknowledgments take this much longer than a round trip.
 const PROMPT_MARGIN_US: u64 = 40_000;
 const LATE_PENALTY_US: u64 = 250_000;
@@ -63,7 +65,13 @@ pub(crate) struct Cutter {
 }
 
 impl LaneState {
-    fn compute_quorum_end(&mut self, lane: &Lane, own_index: usize, quorum: usize, now_us: u64) -> u64 {
+    fn compute_quorum_end(
+        &mut self,
+        lane: &Lane,
+        is_counted: impl Fn(usize) -> bool,
+        count: usize,
+        now_us: u64,
+    ) -> u64 {
         if std::mem::replace(&mut self.generation, lane.get_generation()) != lane.get_generation() {
             self.holders.iter_mut().for_each(|holder| (holder.start, holder.end) = (0, 0));
         }
@@ -79,14 +87,14 @@ impl LaneState {
                 }
             }
         }
-        let others = self.holders.iter().enumerate().filter(|(voter, _)| *voter != own_index);
+        let others = self.holders.iter().enumerate().filter(|(voter, _)| is_counted(*voter));
         let ends = others
             .filter(|(_, holder)| {
                 holder.start <= lane.get_ordered_end()
                     && now_us < holder.received_us + MAX_ACKNOWLEDGMENT_AGE_US
             })
             .map(|(_, holder)| holder.end);
-        select_reached_value(ends, quorum - 1).max(lane.get_resolved_end())
+        select_reached_value(ends, count).max(lane.get_resolved_end())
     }
 }
 
@@ -158,7 +166,21 @@ impl Cutter {
         timing: &Timing,
     ) -> u64 {
         let (lane, state) = (&lanes.lanes[index], &mut self.states[index]);
-        let quorum_end = state.compute_quorum_end(lane, lanes.own_index, self.quorums.quorum, timing.now_us);
+        // With trees, a majority of the hubs acknowledges a small lane.
+        let hub_count =
+            self.quorums.hub_count.filter(|_| LaneId::from_index(index).class == SizeClass::Small);
+        let is_holder = |voter| hub_count.is_none() || lanes.table.is_hub(voter);
+        let count = hub_count.map_or(self.quorums.quorum, |count| count / 2 + 1)
+            - usize::from(is_holder(lanes.own_index));
+        let quorum_end = match count {
+            0 => lane.get_verified_end(),
+            _ => state.compute_quorum_end(
+                lane,
+                |voter| voter != lanes.own_index && is_holder(voter),
+                count,
+                timing.now_us,
+            ),
+        };
         let late_us = timing.round_trip_us + PROMPT_MARGIN_US;
         let unacknowledged = lane.list_records(quorum_end).next();
         if unacknowledged
@@ -169,8 +191,12 @@ impl Cutter {
         match LaneId::from_index(index).class {
             SizeClass::Small if timing.now_us >= state.prompt_from_us => {
                 // A credit at its least shows full links, on which a pull only adds a copy.
+                let hub_bytes = hub_count.map_or(0, |_| OPTIMISTIC_HUB_BYTES);
                 quorum_end
-                    + limits.optimistic_bytes.min(limits.credit_bytes.saturating_sub(super::MIN_CREDIT_BYTES))
+                    + limits
+                        .optimistic_bytes
+                        .max(hub_bytes)
+                        .min(limits.credit_bytes.saturating_sub(super::MIN_CREDIT_BYTES))
             }
             SizeClass::Large if self.is_lane_paused(index, limits, timing) => 0,
             _ => quorum_end,

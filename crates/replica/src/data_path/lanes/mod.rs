@@ -6,6 +6,7 @@ mod assembly;
 mod continuity;
 mod cutter;
 mod forwarding;
+mod hubs;
 mod lane;
 mod parking;
 mod referenced;
@@ -35,6 +36,7 @@ pub use verification::{VerificationJob, VerificationResult};
 use crate::{
     Acknowledgments, LaneData, LaneId, LaneRange, LaneStatus, MAX_SMALL_BATCH_BYTES, SizeClass, Status,
     data_path::{load_meter::LoadLimits, timing::Timing},
+    overlay::table::OverlayTable,
 };
 
 /// Above 10,000 transfers with the longest references.
@@ -62,20 +64,26 @@ pub(crate) struct Quorums {
     pub voter_count: usize,
     pub quorum: usize,
     pub fault_bound: usize,
+    /// `None` without trees.
+    pub hub_count: Option<usize>,
 }
 
 impl From<&Membership> for Quorums {
     fn from(membership: &Membership) -> Self {
         let (voter_count, fault_bound) = (membership.get_voter_count(), membership.get_fault_bound().into());
-        Self { voter_count, quorum: membership.get_quorum(), fault_bound }
+        Self { voter_count, quorum: membership.get_quorum(), fault_bound, hub_count: None }
     }
 }
 
 impl Quorums {
+    pub fn count_owners(&self) -> usize {
+        self.hub_count.unwrap_or(self.voter_count)
+    }
+
     /// Returns the largest credit, which is also the largest send window, if the load needs `total_bytes` in all lanes.
     pub fn compute_max_credit_bytes(&self, total_bytes: u64) -> u64 {
         let [idle_bytes, loaded_bytes] = [*MAX_TOTAL_BYTES.start(), total_bytes.min(*MAX_TOTAL_BYTES.end())]
-            .map(|bytes| bytes / self.voter_count as u64);
+            .map(|bytes| bytes / self.count_owners() as u64);
         idle_bytes.clamp(128 << 10, 1 << 20).max(loaded_bytes)
     }
 }
@@ -115,6 +123,9 @@ pub(crate) struct Lanes {
     /// The last generation given to a lane. No two have the same, so it identifies one whose index has changed.
     generation: u32,
     quorums: Quorums,
+    table: OverlayTable,
+    /// With trees, the current and the next leader, which get small lanes although they may be no hubs.
+    leaders: [Option<usize>; 2],
     max_credit_bytes: u64,
     /// Empty if the epoch has no lanes, or this node is no voter in it.
     lanes: Vec<Lane>,
@@ -142,6 +153,8 @@ impl Lanes {
             epoch,
             generation,
             quorums,
+            table: OverlayTable::default(),
+            leaders: [None; 2],
             max_credit_bytes: quorums.compute_max_credit_bytes(0),
             lanes: Vec::new(),
             replaced: BTreeMap::new(),
@@ -625,5 +638,6 @@ impl Lanes {
             *lane = Lane::new(start, Hash::ZERO, generation);
             *sender = Sender::new(class, start, own_index, quorums);
         }
+        self.assign_roles();
     }
 }

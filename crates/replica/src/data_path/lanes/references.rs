@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use super::{DueReference, Forwarding, Lanes, MAX_LARGE_BATCH_BYTES, lane::LENGTH_PREFIX_BYTES};
-use crate::{ContentId, LaneData, LaneId, LaneRange, LaneReference, MAX_DIRECT_BATCH_BYTES, SizeClass};
+use crate::{ContentId, LaneData, LaneId, LaneRange, LaneReference, MAX_SMALL_BATCH_BYTES, SizeClass};
 
 /// For each lane. The owner repeats the later ones.
 const MAX_REFERENCE_COUNT: usize = 16;
@@ -68,7 +68,7 @@ impl Lanes {
             return false;
         }
         let end = start.saturating_add(id.length.into());
-        let is_accepted = (MAX_DIRECT_BATCH_BYTES..=LENGTH_PREFIX_BYTES + MAX_LARGE_BATCH_BYTES)
+        let is_accepted = (MAX_SMALL_BATCH_BYTES..=LENGTH_PREFIX_BYTES + MAX_LARGE_BATCH_BYTES)
             .contains(&(id.length as usize))
             && references.back().map_or((start..end).contains(&received_end), |last| last.get_end() == start)
             && references.len() < MAX_REFERENCE_COUNT

@@ -482,7 +482,7 @@ fn skipped_successors_can_be_named_again_until_they_expire() {
 /// Busy processors or a longer route cause such a delay on an empty link.
 #[test]
 fn a_lasting_delay_leaves_each_lane_of_four_voters_a_window_of_several_packets() {
-    let quorums = super::Quorums { voter_count: 4, quorum: 3, fault_bound: 1 };
+    let quorums = super::Quorums { voter_count: 4, quorum: 3, fault_bound: 1, hub_count: None };
     for class in SizeClass::ALL {
         let (mut sender, lane) =
             (super::Sender::new(class, 1, 0, quorums), super::Lane::new(1, Hash::ZERO, 0));
