@@ -67,6 +67,9 @@ Its journal is that of 2cb60cb, and its nodes lack the changes between the two. 
 **The run of 5.3 million payments through a gateway has no result.** It was to offer 10,000 a second for 530 s, and reached my time limit of 660 s before its report. I do not know whether the gateway fell behind, the host's
 contention slowed it, or the history check took the rest. So the rate, the memory and the restart of a whole gateway at that size are unmeasured. `benchmarks/gateway endurance` repeats it.
 
+The journal alone (`time_journal`, one run on the shared machine) kept its rate: in each of the first eight half millions it took 9,688 to 11,475 payments a second, 10,306 in the first and 10,976 in the eighth.
+Its thread went from 73 to 88 us for each, and the peak memory to 848 MiB. It wrote 8.1 to 11.5 kB for each, so **the budget of 8 kB is missed** there. I have not separated the log, its checkpoints and the merges in that figure.
+
 ## What stands in the way
 
 - At its limit the journal's thread is 75% busy, and its largest costs are cache misses: in the filters, the memtable and the allocator. A file's keys could be probed together, run by run.
