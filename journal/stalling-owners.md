@@ -59,3 +59,6 @@ All 42 ran on one seed beside 0.4.0, and those over 1.2 times on up to six more.
 
 **The second row is open.** A flooding leader is never throttled. Its statuses to the victim wait behind the flood, so the victim's lane does not reach it, and the victim sees commits so late that its handoff window falls to 512 bytes.
 Each such leader lasts until the victim's handover, about 1 s. It was 1,282-2,792 before these changes, with the shuffle. A floor of 32 KiB for the handoff window gave 1,116-2,585, and was not kept for lack of runs on slow links. Serving 4 copies instead of 12 gave 2,738-4,724.
+
+A last run of all strategies, on one seed, had three over 1.2 times: `forged-forward-flood` (4,629 against 1,592), `lane-restarts` (134 against 101) and `lanes-to-leader` (558 against 428).
+Campaign seed 9713 commits 20% of 10 Mbit/s where 25% is required. Its plan failed in 2 of 24 timings, and in none before this file's changes and the detection of silent voters. Which of them causes it is unknown.
