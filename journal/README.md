@@ -15,6 +15,10 @@ Each file records one design decision: the problem, every option with its number
 - [Catch-up on slow links and among hostile members](catch-up-transfers.md)
 - [Budgets that another member can spend](member-budgets.md)
 - [Freezes and suspensions](freeze-and-suspend.md)
+- [The order of leaders](leader-order.md)
+- [Detecting a silent leader or carrier](silent-leaders.md)
+- [When a commit vote leaves](commit-votes.md)
+- [A replay that outruns the load](catch-up-under-load.md)
 
 ## Data path and speed
 
@@ -28,6 +32,14 @@ Each file records one design decision: the problem, every option with its number
 - [Ed25519 verification with tables](ed25519-tables.md)
 - [The highest rate on one machine](throughput.md)
 - [31 to 1,000 voters on separate machines](scale.md)
+- [Where the time goes on 31 machines](where-time-goes.md)
+- [The node's stages](node-stages.md)
+- [Execution as jobs, and the cost of each batch](execution-jobs.md)
+- [Windows that follow the load](windows-follow-load.md)
+- [Lanes that outlast an epoch](lanes-across-epochs.md)
+- [Owners and carriers that stall or withhold](stalling-owners.md)
+- [Large batches spread along a tree](large-batch-trees.md)
+- [Hubs and trees: one data path for any number of voters](hubs-and-trees.md)
 - [Measurements](measurements.md)
 
 ## Storage
@@ -35,6 +47,7 @@ Each file records one design decision: the problem, every option with its number
 - [The write-ahead log](write-ahead-log.md)
 - [History and the duplicate table on disk](history-storage.md)
 - [The UETR table](uetr-table.md)
+- [The duplicate table at a million transfers a second](table-at-scale.md)
 - [Repairing the history from peers that are damaged too](history-repair.md)
 - [Incremental backups](incremental-backups.md)
 
@@ -48,11 +61,17 @@ Each file records one design decision: the problem, every option with its number
 - [Reading payment files](payment-files.md)
 - [No instruction in a payment file is ignored](payment-instructions.md)
 - [Cancellations in the ledger's state](cancellations.md)
+- [The store of the gateway's journal](gateway-store.md)
+- [Signing without a fresh read](gateway-reads.md)
+- [Delivered messages](delivered-messages.md)
+- [Returns](payment-returns.md)
+- [Proofs of a balance](balance-proofs.md)
 
 ## Clients
 
 - [The client API beside the replica](client-api.md)
 - [The verifying client](client.md)
+- [A bank whose own node is slow](slow-entry-node.md)
 - [What one client can take of a node](client-limits.md)
 - [The Python client](python-client.md)
 - [An index of the history](history-index.md)
@@ -71,6 +90,7 @@ Each file records one design decision: the problem, every option with its number
 - [Limited links in the lab, and clients under overload](limited-links.md)
 - [Bugs found by the simulator](simulation-bugs.md)
 - [Links and processors in the simulator](simulated-capacity.md)
+- [A cost for each packet in the simulator](simulated-packets.md)
 - [A search for strategies of faulty members](adversary-search.md)
 - [Model checking the production signer](model-checking.md)
 - [Testing that no payment is doubled or misreported](payment-tests.md)

@@ -241,3 +241,35 @@ Release 0.4.0 (2cb60cb) and this commit alternated three times on one machine wi
 
 The processor time of the three loads together is the same: 513 to 526 s, and 514 to 519 s. At 15,000 batches/s the new commit is slower in two of three pairs; three runs cannot tell that from noise.
 The last load is at the limit of both: it had refusals in two runs of 0.4.0 and in one of 9dd1b5e.
+
+## 0.3.0 against 0.4.0
+
+With 151 voters, its fixes raise the median p50 by 9% and p99 by 15%, against the runs of 0.3.0 without refusals. The other medians change by less than the runs vary.
+Commits 8dac8b7 (0.3.0) and a4dc34a (0c54459 for five sites) alternated on one idle machine with 32 AMD EPYC cores.
+The figures are p50 / p99 in ms. No run had a violation or an unanswered batch. The runs have no gateway, chain or large batch.
+
+| `meridel-lab bench` | 0.3.0 | 0.4.0 |
+|---|---|---|
+| `--sites 5 --duration-s 15` | 77 / 96, 78 / 101, 77 / 92 | 78 / 94, 78 / 101, 78 / 115 |
+| `--rate 15000 --duration-s 8` | 45 / 87, 37 / 71, 35 / 66, 33 / 65, 32 / 59, 30 / 52 | 42 / 95, 35 / 79, 36 / 69, 32 / 57, 33 / 65, 31 / 61 |
+| `--voters 151 --duration-s 15` | 35% refused, 23% refused, 205 / 365, 213 / 352, 207 / 356, 203 / 347 | 238 / 457, 221 / 391, 227 / 420, 226 / 425, 212 / 333, 220 / 368 |
+
+## 960d4ee on five sites
+
+Commit 960d4ee. Runs alternate and last 20 s from a cold start. The figures are p50 / p99 in ms. The prototype is a reference program with the
+same data path, but with one fixed leader and no TLS, ledger or separate client. Two machines were replaced beforehand, because their hosts took over a fifth of their time.
+Each host ran `meridel-lab bench --cluster DIRECTORY --banks INDEX`, with `--rate`, `--skew 4` or `--drop-refused` where a case needs it, and `meridel-lab merge` joined the [records](../docs/lab.md#clusters-on-other-hosts).
+
+| Peak | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Meridel | 76 / 92 | 78 / 97 | 78 / 110 |
+| 0.1.0 (5b3c9e1) | 75 / 100 | 74 / 97 | 73 / 115 |
+| Prototype | 76 / 94 | 75 / 93 | 76 / 91 |
+
+The other cases ran once, for 8 to 15 s. Refusals were not repeated. No run had a violation or an unanswered batch.
+
+| Case | Result | Target |
+|---|---|---|
+| 10,000 batches/s | 98 / 167; none refused | p99 200: met |
+| 20,000 batches/s | 13,800 a second; 155 / 3,295. The slowest machines are saturated. | p99 200: **missed** |
+| The leader is killed; frozen | Longest wait 160; 434 | 200: met; 350: **missed** |

@@ -142,3 +142,33 @@ Apart from each machine's first run, the first second was four to ten times as s
 ## Question 6
 
 No run so far has lasted beyond one leader's term, or reached a large merge of the duplicate table. Do 31 machines hold 100,000 batches/s of ten transfers and 150,000 of one for 60 s, beside Jolteon and 0.4.0?
+
+### Result (ms)
+
+Commit 1c13dc2, one run each, on the busiest machines so far: the median had 0.7 to 1.1 cores of steal, and a tenth 2.8 or more. All had IFMA. Meridel's runs had no violation and no unanswered batch.
+
+| | 150,000 of one transfer, 60 s | 100,000 of ten, 60 s | 0.4.0, 100,000 of ten, 6 s |
+|---|---|---|---|
+| Receipts each second; refused | 149,210; 0.3% | 97,249; 1.0% | 62,000-65,000 in the last three; 38% |
+| p50 / p99, against the limit of 63 | 132 / 5,100 | 156 / 785 | 425 / 4,829 |
+| Jolteon, 20 s, with requests of 200 and 512 bytes | 142 / 461 | 145 / 598 | |
+| p99 of the first second; of the best; of the median bank | 1,376; 153; 492 | 1,450; 182; 610 | |
+| A typical batch: outbox, proposal, data, execution, prepare, sync, commit | 0, 55, 6, 5, 26, 3, 25 | 0, 65, 6, 6, 35, 4, 26 | |
+| The slowest 1% | 116, 286, 142, 147, 14, 29, 22 | 271, 301, 79, 80, 40, 6, 32 | |
+| The median block at half / 90% / the last of the machines: received | 17 / 24 / never | 17 / 29 / never | |
+| Executed | 19 / 68 / never | 21 / 226 / never | |
+| Committed | 75 / 88 / never | 86 / 227 / never | |
+| The node's cores, median / busiest | 2.3 / 2.7 | 2.5 / 2.9 | 1.1 / 1.3 |
+| Mbit/s, median / busiest; disk busy, median | 201 / 624; 12% | 383 / 982; 18% | 258 / 290; 10% |
+| The median machine's cores: working, stolen, idle | 3.2, 1.1, 3.7 | 3.5, 0.8, 3.7 | 2.0, 0.7, 5.2 |
+
+The rates hold, but p99 is above 200 ms and above Jolteon's. The first second still has a p99 of 1.4 s without huge pages.
+
+## What stands in the way
+
+1. **A busy bank on a slow node.** A quorum commits a block in 75 to 86 ms, whatever the last machines do. But at 150,000 the largest bank had a p99 of 10 s and six others of 1.7 to 3.9 s, against 0.5 s for the median bank.
+   A client moves at most a few thousand batches a second to one other node ([slow-entry-node.md](slow-entry-node.md)), and these banks send up to 37,000. Why each of them was slow has not been traced.
+2. **Voters that stay behind.** The slowest replayed 77% and 99% of the two runs' entries, and never voted for long. With a tenth of the machines that slow, the quorum has little slack, and the prepare stage takes 26 to 35 ms instead of 15.
+3. **The cold start.** Windows need about a second to reach these rates. `fast_links` shortens that in the simulator, and has not run here.
+4. **The way to a block** takes 55 to 65 ms for a typical batch, against 30. The leader executes one block at a time, and the largest bank still hands off over half of its batches.
+5. Threads wait for a core for 30 to 65% as long as they run, on machines that are almost half idle. Scheduler hints gained nothing on one machine ([node-stages.md](node-stages.md)).
