@@ -25,7 +25,6 @@ Two runs of `drill paused-voter` with a pause of 60 s at 100,000 batches/s lost 
 
 Later work left these, without a test:
 
-- Two journals can both pay one transaction id if their copies are in flight together, and do not share a UETR. docs/payment-files.md states that limit, but promise 18 reads more strongly.
 - After a kill of `meridel submit`, a copy under another id waits for up to an hour behind a batch that the gateway's `GET` and `DELETE` do not know.
 - A held return once had no report (404) on its tenth day. 126 repeats were correct.
 - An expiry still counts from ledger time if that time's lead ends, without a reset, while the gateway is stopped.

@@ -169,8 +169,13 @@ impl Driver {
                 .find_utc_offset_minutes(ledger.time_ms)
                 .map(|minutes| payment.limit_utc_offset(minutes, ledger.time_ms..=expires_at_ms));
             let message = self.seal_delivery(attempt).await?;
-            let batch =
-                Batch { utc_offset_minutes, message, ..payment.build_checked_batch(ledger, expires_at_ms) };
+            let signer = self.journal.find_signer(attempt.streak.is_some());
+            let batch = Batch {
+                utc_offset_minutes,
+                message,
+                signer,
+                ..payment.build_checked_batch(ledger, expires_at_ms)
+            };
             signed = Some(sign_batch(batch).await?);
             // The journal records a signature only once there is one, so a failed HSM blocks no withdrawal.
             if !attempt.has_key {

@@ -206,6 +206,12 @@ impl Identity {
         self.transfers.iter().all(|(key, _)| key.uetr.is_some_and(|uetr| !uetr.is_derived()))
     }
 
+    /// Covers its transaction ids. Returns `None` if it has none.
+    pub fn compute_transactions_digest(&self) -> Option<Digest> {
+        let digests = Vec::from_iter(self.transfers.iter().map(|(key, _)| key.transaction));
+        digests.iter().any(Option::is_some).then(|| compute_digest("meridel/transactions/1", digests))
+    }
+
     /// For a message of which only the identifiers are readable.
     pub fn from_original(original: &OriginalMessage) -> Self {
         let build_key = |original: &OriginalTransaction| {

@@ -4,7 +4,7 @@ use meridel_types::{
     Approval, BankId, BatchKey, BatchRecord, DELETED_MOTION_MESSAGE, Date, DismissalReason,
     EquivocationProof, Error, ErrorCode, ExclusionCause, Hash, HistoryCheck, Item, KeyRole, MAX_AMOUNT,
     MAX_MEMBER_COUNT, MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS, MOTION_VERSION, MemberStatus, Motion,
-    MotionAction, SignatureScheme, SignedBatch, SignedMotion, VotingKey,
+    MotionAction, SignatureScheme, SignedBatch, SignedMotion, VotingKey, list_related_transaction_keys,
 };
 
 use crate::{BatchIndex, Ledger};
@@ -214,6 +214,19 @@ impl Ledger {
             ));
             return Ok(Err(error.into()));
         }
+        if let Some(check) = self.find_uncovered_check(batch) {
+            for key in list_related_transaction_keys(batch) {
+                if let Some(BatchRecord { position, .. }) = find_live_record(key)?
+                    && position >= check.ledger_size
+                {
+                    let error = ErrorCode::StaleHistoryCheck.with(format!(
+                        "history_check.ledger_size is {}, and position {position} has a transaction id of this batch",
+                        check.ledger_size
+                    ));
+                    return Ok(Err(error.into()));
+                }
+            }
+        }
         // An expired batch needs its predecessor too, or its own successor could overtake that.
         if let Some(key) = batch.get_predecessor_key()
             && find_live_record(key)?.is_none()
@@ -224,6 +237,15 @@ impl Ledger {
             return Ok(Err(error.into()));
         }
         Ok(Ok(NewBatch { previous, is_displaced_retry: displaced.is_some() }))
+    }
+
+    /// Returns the history check of `batch` if it may lack an entry of another signer.
+    /// Rule: docs/formats.md#streaks. Test: tests/streaks.rs.
+    fn find_uncovered_check(&self, batch: &SignedBatch) -> Option<HistoryCheck> {
+        batch.history_check.filter(|_| {
+            self.get_rule_set().has_streaks
+                && self.rules.get_state().is_some_and(|state| !state.extension.streaks.covers_check(batch))
+        })
     }
 
     /// Whether the debtor has withdrawn any payment, and the signer of `batch` has not looked for that.

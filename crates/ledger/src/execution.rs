@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use meridel_types::{
     BatchKey, BatchRecord, Decision, Entry, EntryBody, ExclusionCause, ExecutedEntry, Hash, Item, Motion,
-    MotionAction, SignedBatch, derive_index_updates, encode, merkle,
+    MotionAction, SignedBatch, derive_index_updates, derive_transaction_records, encode, merkle,
 };
 
 use crate::{
@@ -185,6 +185,7 @@ impl Execution {
         let (ExecutedBlock { ledger, entries, .. }, records) = (&mut self.block, &mut self.records);
         let entry = Entry { epoch: ledger.membership.get_epoch(), time_ms: ledger.time_ms, body };
         let index_updates = derive_index_updates(&entry, ledger.get_size(), previous);
+        records.batches.extend(derive_transaction_records(&entry, ledger.get_size()));
         ledger.unhashed_count += 1;
         records.batches.extend(index_updates.into_iter().flatten());
         entries.push(ExecutedEntry { entry, encoded: Vec::new(), leaf_hash: Hash::ZERO, index_updates });

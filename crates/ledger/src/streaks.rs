@@ -32,14 +32,20 @@ impl StatePart for Streaks {
 }
 
 impl Hashed<Streaks> {
+    /// Whether `batch` has the signer of each of the debtor's batches that its history check lacks.
+    pub fn covers_check(&self, batch: &Batch) -> bool {
+        let (Some(signer), Some(check)) = (batch.signer, batch.history_check) else { return false };
+        self.find_streak(batch.debtor)
+            .is_some_and(|streak| streak.signer_id == signer.id && streak.start <= check.ledger_size)
+    }
+
     pub fn check_batch(&self, batch: &Batch) -> Result<(), Error> {
-        let Some(signer) = batch.signer.filter(|signer| signer.requires_streak) else { return Ok(()) };
-        match self.find_streak(batch.debtor).zip(batch.history_check) {
-            Some((streak, check)) if streak.signer_id == signer.id && streak.start <= check.ledger_size => Ok(()),
-            _ => Err(ErrorCode::StaleHistoryCheck.with(
+        if batch.signer.is_some_and(|signer| signer.requires_streak) && !self.covers_check(batch) {
+            return Err(ErrorCode::StaleHistoryCheck.with(
                 "signer.requires_streak is set, and the debtor has no streak of signer.id that starts by history_check.ledger_size",
-            )),
+            ));
         }
+        Ok(())
     }
 
     /// Changes the state only if the signer changes.

@@ -55,3 +55,43 @@ fn a_signer_needs_version_4() {
     let batch = build_signed(&fixture, 0, Some(7), None);
     assert_eq!(get_error_code(fixture.submit_batch(batch)), ErrorCode::UnsupportedVersion);
 }
+
+#[test]
+fn a_check_that_lacks_another_signers_transaction_id_is_stale() {
+    let (derived, other_derived) = (Uetr::from_digest([1; 16]), Uetr::from_digest([2; 16]));
+    let (own, other_own) = (Uetr([3; 16]), Uetr([4; 16]));
+    // The first batch is at position 1, from debtor 0 with digest 1.
+    for (first_signer, first_uetr, (debtor, signer, uetr, digest, ledger_size), expected) in [
+        (Some(7), own, (0, Some(8), derived, 1, 1), false),
+        (Some(7), derived, (0, Some(8), own, 1, 0), false),
+        (Some(7), derived, (0, None, other_derived, 1, 1), false),
+        (Some(7), derived, (0, Some(7), other_derived, 1, 0), false),
+        (Some(7), derived, (0, Some(7), other_derived, 1, 1), true),
+        (Some(7), own, (0, Some(8), other_own, 1, 1), true),
+        (Some(7), own, (0, Some(8), derived, 1, 2), true),
+        (Some(7), own, (0, Some(8), derived, 2, 1), true),
+        (Some(7), own, (1, Some(8), derived, 1, 1), true),
+        (None, own, (0, Some(8), derived, 1, 1), true),
+    ] {
+        let mut fixture = Fixture::new(4, 1);
+        let mut submit = |debtor, signer_id: Option<u64>, uetr, digest, ledger_size| {
+            let mut batch = build_signed(&fixture, debtor, signer_id, None);
+            batch.transfers[0].uetr = Some(uetr);
+            batch.history_check = Some(HistoryCheck { ledger_size, date: batch.date });
+            let digests = vec![Some(TransactionDigest([digest; 16]))];
+            batch.transaction_ids =
+                Some(TransactionIds { value_date: batch.date, digests, stated_times: None });
+            fixture.submit_batch(batch)
+        };
+        submit(0, None, Uetr([9; 16]), 9, 0).unwrap();
+        submit(0, first_signer, first_uetr, 1, 1).unwrap();
+        let result = submit(debtor, signer, uetr, digest, ledger_size);
+        assert_eq!(
+            result.is_ok(),
+            expected,
+            "{:?}",
+            (first_signer, debtor, signer, uetr, digest, ledger_size)
+        );
+        assert!(expected || get_error_code(result) == ErrorCode::StaleHistoryCheck);
+    }
+}

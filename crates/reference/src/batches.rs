@@ -186,6 +186,7 @@ impl Reference {
         if *last_id != signer_id {
             (*last_id, *start) = (signer_id, position);
         }
+        self.use_transaction_ids(batch, result, is_in_streak && signer_id.is_some(), findings);
         if let Some(link) = batch.chain_link {
             let last_number = self.last_link_numbers.insert((debtor, link.is_urgent), link.number);
             let is_linked =
@@ -218,6 +219,37 @@ impl Reference {
             position,
             kind: UseKind::Predecessor { day: get_day(time_ms) },
         }));
+    }
+
+    fn use_transaction_ids(
+        &self,
+        batch: &SignedBatch,
+        result: &BatchResult,
+        is_in_streak: bool,
+        findings: &mut Findings,
+    ) {
+        let Some(ids) = batch.transaction_ids.as_ref().filter(|_| self.get_rule_set().has_streaks) else {
+            return;
+        };
+        let (position, day) = (self.size, get_day(self.time_ms));
+        for (transfer, digest) in std::iter::zip(&batch.transfers, &ids.digests) {
+            let Some(digest) = *digest else { continue };
+            let has_own_uetr = transfer.uetr.is_some_and(|uetr| !uetr.is_derived());
+            let mut add_use = |has_own_uetr, kind| {
+                let key = Key::from_transaction(batch.debtor, digest, has_own_uetr);
+                findings.key_uses.push(KeyUse { key, position, kind });
+            };
+            if let Some(check) = batch.history_check.filter(|_| !is_in_streak) {
+                let kind = UseKind::CheckedTransaction { ledger_size: check.ledger_size, day };
+                add_use(false, kind);
+                if !has_own_uetr {
+                    add_use(true, kind);
+                }
+            }
+            if batch.signer.is_some() && matches!(result, BatchResult::Executed(_)) {
+                add_use(has_own_uetr, UseKind::Transaction { day });
+            }
+        }
     }
 
     fn apply_uetr_check(&mut self, batch: &SignedBatch, findings: &mut Findings) {

@@ -2,7 +2,7 @@
 //! with a map in memory, or after an external sort.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{BankId, Hash, Uetr};
+use meridel_types::{BankId, Hash, TransactionDigest, Uetr};
 
 use crate::{Event, Findings, require};
 
@@ -28,6 +28,10 @@ impl Key {
     pub(crate) fn from_uetr(debtor: BankId, uetr: Uetr) -> Self {
         Self::from_hash(Hash::digest_parts(&[b"reference/uetr", &uetr.0, debtor.as_bytes()]))
     }
+
+    pub(crate) fn from_transaction(debtor: BankId, digest: TransactionDigest, has_own_uetr: bool) -> Self {
+        Self::from_hash(Hash::digest_value("reference/transaction", &(debtor, digest, has_own_uetr)))
+    }
 }
 
 /// At one position, the variants apply in this order.
@@ -47,6 +51,10 @@ pub(crate) enum UseKind {
     UnsettledUetr { is_duplicate: bool, day: u32 },
     /// A transfer with the UETR settled on `day`. Rules 1 do not check it.
     SettledUetr { is_checked: bool, day: u32 },
+    /// The history check of the entry of `day` covers `ledger_size` entries, and another signer may have later ones.
+    CheckedTransaction { ledger_size: u64, day: u32 },
+    /// A signer's batch with the transaction id was executed on `day`.
+    Transaction { day: u32 },
 }
 
 /// Sorts by key, and then in ledger order.
@@ -132,6 +140,13 @@ impl KeyState {
                 findings.record_if(is_free && holder.is_some(), Event::UetrReused);
                 *self = Self { holder: Some(position), end_day: self.end_day.max(day + UETR_DAY_COUNT) };
             }
+            UseKind::CheckedTransaction { ledger_size, day } => require!(
+                findings,
+                !self.is_live(day) || holder < Some(ledger_size),
+                ExactlyOnce,
+                "the history check of position {position} lacks position {holder:?}, which has its transaction id"
+            ),
+            UseKind::Transaction { day } => *self = Self { holder: Some(position), end_day: day + 1 },
             UseKind::BatchId { is_conflict, day, end_day } => {
                 let is_reserved = day < self.end_day;
                 require!(

@@ -261,6 +261,24 @@ fn a_batch_that_requires_a_streak_follows_only_its_signer_since_its_check() {
 }
 
 #[test]
+fn a_history_check_covers_each_other_signers_use_of_its_transaction_ids() {
+    for (signer_id, ledger_size, expected) in [(8, 0, &[Rule::ExactlyOnce][..]), (8, 1, &[]), (7, 0, &[])] {
+        let mut history = History::new(4);
+        let mut pay = |id, ledger_size| {
+            history.pay_with(0, &[(1, Settled)], |batch| {
+                batch.history_check = Some(HistoryCheck { ledger_size, date: batch.date });
+                batch.signer = Some(BatchSigner { id, requires_streak: false });
+                let digests = vec![Some(TransactionDigest([1; 16]))];
+                batch.transaction_ids =
+                    Some(TransactionIds { value_date: batch.date, digests, stated_times: None });
+                batch.transfers[0].uetr = None;
+            })
+        };
+        assert_eq!((pay(7, 0), pay(signer_id, ledger_size)), (vec![], expected.to_vec()));
+    }
+}
+
+#[test]
 fn a_motion_of_version_1_does_not_expire_before_the_upgrade() {
     let (mut history, from_ms) = (History::new(1), TEST_TIME_MS + DAY_MS);
     history.time_ms = from_ms;

@@ -303,7 +303,7 @@ impl History for MemoryStore {
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
         let disk = &mut self.begin_write()?.disk;
         for executed in entries {
-            disk.table.append_entry(executed);
+            disk.table.append_entry(disk.entries.len() as u64, executed);
             disk.entries.push(Some(executed.clone()));
         }
         disk.extend_tree();

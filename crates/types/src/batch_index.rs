@@ -1,13 +1,15 @@
 //! The records of the duplicate table, which makes each batch and each UETR settle at most once.
 
-use crate::{BankId, BatchResult, DAY_MS, Entry, EntryBody, Hash, SignedBatch, Uetr};
+use crate::{
+    BankId, Batch, BatchResult, DAY_MS, Entry, EntryBody, Hash, SignedBatch, TransactionDigest, Uetr,
+};
 
 /// A record is derived from an entry that is at most this much older than any ledger time at
 /// which the record still matters.
 pub const DUPLICATE_WINDOW_MS: u64 = 7 * DAY_MS;
 
 define_bytes!(
-    /// A truncated hash of a batch's debtor and id, or of its content. Both cover the debtor, so a
+    /// A truncated hash of a batch's id, of its content or of a transaction id. All cover the debtor, so a
     /// collision that a bank can search for affects only its own batches.
     BatchKey,
     16
@@ -34,6 +36,16 @@ impl BatchKey {
     /// Returns the key under which the batch with `content_key` is found once its id has been reused.
     pub fn from_displaced_content(content_key: Self) -> Self {
         Self::from_hash(Hash::digest_parts(&[b"meridel/displaced-batch/1\0", &content_key.0]))
+    }
+
+    fn from_transaction(debtor: BankId, digest: TransactionDigest, has_own_uetr: bool) -> Self {
+        let kind = [u8::from(has_own_uetr)];
+        Self::from_hash(Hash::digest_parts(&[
+            b"meridel/transaction-key/1\0",
+            &digest.0,
+            &kind,
+            debtor.as_bytes(),
+        ]))
     }
 }
 
@@ -75,6 +87,41 @@ pub fn derive_index_updates(entry: &Entry, position: u64, previous: Option<Batch
     let id_record =
         previous.map_or(record, |first| BatchRecord { end_day: first.end_day.max(end_day), ..first });
     [Some((batch.get_id_key(), id_record)), Some((record.content_key, record))]
+}
+
+/// Returns each transaction id of `batch`, and whether its transfer has a UETR that is not derived.
+pub fn list_transaction_digests(batch: &Batch) -> impl Iterator<Item = (TransactionDigest, bool)> {
+    let digests = batch.transaction_ids.as_ref().map_or(&[][..], |ids| &ids.digests);
+    std::iter::zip(digests, &batch.transfers).filter_map(|(digest, transfer)| {
+        Some(((*digest)?, transfer.uetr.is_some_and(|uetr| !uetr.is_derived())))
+    })
+}
+
+/// Returns the keys of the transfers that may be copies of one in `batch`. Two with UETRs of their own are not.
+pub fn list_related_transaction_keys(batch: &Batch) -> impl Iterator<Item = BatchKey> {
+    list_transaction_digests(batch).flat_map(move |(digest, has_own_uetr)| {
+        let kinds: &[bool] = if has_own_uetr { &[false] } else { &[false, true] };
+        kinds.iter().map(move |&kind| BatchKey::from_transaction(batch.debtor, digest, kind))
+    })
+}
+
+/// Derives the writes for the transaction ids of the entry at `position`. They end with its day, as every
+/// history check that lacks the entry does. A `signer` implies rules 4, so no older table misses a record.
+pub fn derive_transaction_records(
+    entry: &Entry,
+    position: u64,
+) -> impl Iterator<Item = (BatchKey, BatchRecord)> {
+    let batch = match &entry.body {
+        EntryBody::Batch { batch, result: BatchResult::Executed(_) } if batch.signer.is_some() => Some(batch),
+        _ => None,
+    };
+    batch.into_iter().flat_map(move |batch| {
+        let end_day = u32::try_from(entry.time_ms / DAY_MS + 1).unwrap_or(u32::MAX);
+        let record = BatchRecord { content_key: BatchKey::from_content(batch), position, end_day };
+        list_transaction_digests(batch).map(move |(digest, has_own_uetr)| {
+            (BatchKey::from_transaction(batch.debtor, digest, has_own_uetr), record)
+        })
+    })
 }
 
 /// Returns the debtor and the UETR of each transfer that `entry` settles, under any rules.

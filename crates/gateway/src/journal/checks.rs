@@ -16,7 +16,7 @@ use super::{
     pending::{Decision, Event, Pending, Stage, apply_event, find_pending, list_pending_range},
     readings::verify_reading,
     records::Records,
-    signatures::{SignedCopies, record_signature},
+    signatures::{SignedCopies, SignedTransactions, record_signature, remove_overtaken_signature},
     streak::{Streak, find_streak},
     timing::{Timing, check_times},
     withdrawals::is_withdrawn,
@@ -51,13 +51,17 @@ struct PreparedAttempt {
     attempt: Attempt,
     message: Identity,
     signed_hash: Hash,
+    transactions: Option<SignedTransactions>,
 }
 
 impl PreparedAttempt {
-    fn new(attempt: Attempt) -> Self {
+    fn new(attempt: Attempt, signer_id: u64) -> Self {
         let (message, signed_hash) =
             (attempt.payment.compute_identity(), compute_signed_hash(&attempt.payment.batch));
-        Self { attempt, message, signed_hash }
+        let transactions = message
+            .compute_transactions_digest()
+            .map(|digest| SignedTransactions { digest, signer_ids: vec![signer_id] });
+        Self { attempt, message, signed_hash, transactions }
     }
 }
 
@@ -102,9 +106,17 @@ impl Journal {
         &self,
         attempt: Attempt,
     ) -> impl Future<Output = Result<Verdict, Error>> + use<> {
-        let mut prepared = PreparedAttempt::new(attempt);
+        let mut prepared = PreparedAttempt::new(attempt, self.signer_id);
         self.database.run_operation(move |records| {
-            let (verdict, additions) = find_verdict(records, &mut prepared)?;
+            let (mut verdict, mut additions) = find_verdict(records, &mut prepared)?;
+            let mut has_removed = false;
+            for &signed_hash in &additions.open_hashes {
+                let (message, ledger_size) = (&prepared.message, prepared.attempt.ledger.size);
+                has_removed |= remove_overtaken_signature(records, signed_hash, message, ledger_size)?;
+            }
+            if has_removed {
+                (verdict, additions) = find_verdict(records, &mut prepared)?;
+            }
             record_verdict(records, &prepared, verdict, additions)
         })
     }
@@ -115,7 +127,9 @@ impl Journal {
         &self,
         attempts: &[Attempt],
     ) -> Result<Vec<Option<u64>>, Error> {
-        let mut attempts = Vec::from_iter(attempts.iter().cloned().map(PreparedAttempt::new));
+        let mut attempts = Vec::from_iter(
+            attempts.iter().cloned().map(|attempt| PreparedAttempt::new(attempt, self.signer_id)),
+        );
         let check = move |records: Records| {
             let (streak, mut are_stopped) = (find_streak(records)?, [false; 2]);
             let check_attempt = |prepared: &mut PreparedAttempt| {
@@ -186,7 +200,8 @@ fn record_verdict(
             // The history check in the batch ends with the day.
             let day_start_ms = Date::from_unix_ms(ledger.time_ms).get_start_ms();
             let last_ms = expires_at_ms.clamp(day_start_ms, day_start_ms + DAY_MS - 1);
-            let copy = SignedCopies { last_ms, ledger_size: ledger.size, streak };
+            let transactions = prepared.transactions.clone();
+            let copy = SignedCopies { last_ms, ledger_size: ledger.size, streak, transactions };
             record_signature(records, prepared.signed_hash, payment.batch.get_window_ms().end, copy)?;
             Ok(Verdict::Sign { expires_at_ms })
         }
@@ -214,7 +229,7 @@ fn record_verdict(
     }
 }
 
-/// What a signature adds to the journal.
+/// What a signature adds to the journal, and which ones it has.
 #[derive(Default)]
 struct SignatureRecords {
     needs_claim: bool,
@@ -222,11 +237,13 @@ struct SignatureRecords {
     is_ordinary: bool,
     /// The signed hash of its first open copy, if that has `SimilarPolicy::Allow`. A retry declares nothing.
     declared_hash: Option<Hash>,
+    /// The signed hashes of the copies that may settle.
+    open_hashes: Vec<Hash>,
 }
 
 /// Changes no record.
 fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Verdict, SignatureRecords)> {
-    let &mut PreparedAttempt { ref attempt, ref mut message, signed_hash } = prepared;
+    let &mut PreparedAttempt { ref attempt, ref mut message, signed_hash, .. } = prepared;
     let &Attempt { ref payment, sequence, ledger, expires_at_ms, .. } = attempt;
     let (ledger_time_ms, wait) =
         (ledger.time_ms, |delay| Ok((Verdict::Wait(delay), SignatureRecords::default())));
@@ -246,14 +263,16 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
     let expires_at_ms = expires_at_ms.min(stored.map_or(u64::MAX, |stored| stored.time_ms));
     reader.end_sequence = accepted_sequence.unwrap_or(u64::MAX);
     reader.own_sequences = copies.iter().map(|copy| copy.sequence).chain(sequence).collect();
-    let mut may_settle = reader.may_settle(signed_hash)?;
+    let mut open_hashes = Vec::from_iter(reader.may_settle(signed_hash)?.then_some(signed_hash));
     for IdClaim { claim, .. } in &copies {
-        may_settle |= claim.signed_hash != signed_hash && reader.may_settle(claim.signed_hash)?;
+        if claim.signed_hash != signed_hash && reader.may_settle(claim.signed_hash)? {
+            open_hashes.push(claim.signed_hash);
+        }
         if claim.similar_policy == SimilarPolicy::Allow {
             message.similar_policy = SimilarPolicy::Allow;
         }
     }
-    let known = reader.read_known(message, true)?;
+    let (may_settle, known) = (!open_hashes.is_empty(), reader.read_known(message, true)?);
     let classification = classify_message(message, &known);
     // A copy at a node can still settle, so only the ledger can reject the payment, unless it has the id.
     let is_decided = match classification {
@@ -348,7 +367,7 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
         (copy.claim.similar_policy, copy.claim.signed_hash)
     });
     let declared_hash = (first_policy == SimilarPolicy::Allow).then_some(first_hash);
-    Ok((verdict, SignatureRecords { needs_claim: !has_claim, is_ordinary, declared_hash }))
+    Ok((verdict, SignatureRecords { needs_claim: !has_claim, is_ordinary, declared_hash, open_hashes }))
 }
 
 /// Whether the gateway must order another payment before its payment `sequence`, of which `attempt` is a
@@ -365,7 +384,7 @@ fn has_due_predecessor(records: Records, attempt: &Attempt, sequence: u64) -> Re
             continue;
         }
         let earlier = Attempt { payment: Arc::clone(&payment), sequence: Some(sequence), ..attempt.clone() };
-        let is_due = match find_verdict(records, &mut PreparedAttempt::new(earlier))?.0 {
+        let is_due = match find_verdict(records, &mut PreparedAttempt::new(earlier, 0))?.0 {
             Verdict::Sign { .. } => true,
             Verdict::Retry { .. } => false,
             _ => pending.is_suspended() && payment.is_due(attempt.ledger.time_ms),

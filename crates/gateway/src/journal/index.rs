@@ -1,7 +1,10 @@
 //! The index of the bank's own entries of the last 90 days, by batch id, UETR and transaction id.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
 use meridel_types::{
     Batch, CancelledBatch, Date, Entry, EntryBody, Hash, Receipt, SettledTransfer, TransactionDigest,
     TransactionIds, Uetr, encode,
@@ -15,7 +18,7 @@ use super::{
 };
 use crate::{
     classification::{Identifier, KnownBatch, KnownTransfer, Status},
-    identity::{BatchContent, TransferKey, compute_signed_hash},
+    identity::{BatchContent, Identity, TransferKey, compute_signed_hash},
     message::Payment,
     result::is_conflict,
 };
@@ -126,7 +129,7 @@ impl PreparedEntry {
                 &position.to_be_bytes(),
                 &(index as u32).to_be_bytes(),
             ]);
-            records.add_record(&key, &settlement);
+            records.add_record(&key, &(&settlement, Trailing(batch.signer.map(|signer| signer.id))));
         }
         Some(Self { position, time_ms: entry.time_ms, signed_hash, records })
     }
@@ -190,15 +193,44 @@ pub(super) fn list_settlements(records: Records, uetr: Option<Uetr>) -> Result<V
     Ok(settlements.into_iter().map(|(_, settlement)| settlement).collect())
 }
 
+/// A settled transfer, and the `signer.id` of its batch.
+type TransactionRecord = (Settlement, Trailing<u64>);
+
+fn read_transactions(
+    records: Records,
+    identifier: Identifier,
+) -> Result<impl Iterator<Item = TransactionRecord>> {
+    let prefix = Table::Transactions.build_key(&[&encode(&identifier)]);
+    Ok(records.list_prefix(&prefix)?.into_iter().map(|(_, record)| record))
+}
+
 /// Returns the settled transfers whose batches carry the transaction id of `identifier`.
 pub(super) fn list_transactions(records: Records, identifier: Identifier) -> Result<Vec<KnownTransfer>> {
-    let convert = |(_, settlement): (_, Settlement)| {
+    let convert = |(settlement, _): TransactionRecord| {
         let key = settlement.key;
         settlement.into_known(key)
     };
-    Ok(records
-        .list_prefix(&Table::Transactions.build_key(&[&encode(&identifier)]))?
-        .into_iter()
-        .map(convert)
-        .collect())
+    Ok(read_transactions(records, identifier)?.map(convert).collect())
+}
+
+/// Whether a signer that is not in `signer_ids` has settled a transaction id of `message` at one of `positions`,
+/// in a transfer that may be a copy.
+pub(super) fn has_foreign_transaction(
+    records: Records,
+    message: &Identity,
+    positions: Range<u64>,
+    signer_ids: &[u64],
+) -> Result<bool> {
+    let identifiers =
+        HashSet::from_iter(message.transfers.iter().flat_map(|(key, _)| key.list_related_identifiers()));
+    for identifier in
+        identifiers.into_iter().filter(|identifier| matches!(identifier, Identifier::Transaction { .. }))
+    {
+        if read_transactions(records, identifier)?.any(|(settlement, Trailing(signer_id))| {
+            positions.contains(&settlement.position) && signer_id.is_some_and(|id| !signer_ids.contains(&id))
+        }) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

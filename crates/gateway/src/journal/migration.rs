@@ -158,8 +158,11 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
                 let may_be_signed =
                     is_signed.unwrap_or(batch.transfers.iter().all(|transfer| transfer.uetr.is_none()));
                 if may_be_signed {
-                    let copy =
-                        SignedCopies { last_ms: batch.expires_at_ms, ledger_size: u64::MAX, streak: None };
+                    let copy = SignedCopies {
+                        last_ms: batch.expires_at_ms,
+                        ledger_size: u64::MAX,
+                        ..Default::default()
+                    };
                     record_signature(records, compute_signed_hash(batch), batch.get_window_ms().end, copy)
                 } else {
                     Ok(())

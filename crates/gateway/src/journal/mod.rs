@@ -41,7 +41,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridel_client::{Client, Verifier};
-use meridel_types::BankId;
+use meridel_types::{BankId, BatchSigner};
 use tokio::sync::{Mutex, Semaphore, watch};
 
 pub(crate) use self::{
@@ -71,6 +71,8 @@ const JOURNAL_VERSION: u32 = 5;
 pub struct Journal {
     database: Database,
     client: Client,
+    /// Is random, so that no other process continues this one's streak.
+    signer_id: u64,
     /// By priority.
     admission_permits: [Arc<Semaphore>; 2],
     scan_lock: Arc<Mutex<()>>,
@@ -124,12 +126,23 @@ impl Journal {
             Self {
                 database,
                 client: client.clone(),
+                signer_id: crate::scheduler::generate_number(),
                 admission_permits: [admission::MAX_QUEUED_WEIGHT; 2].map(Semaphore::new).map(Arc::new),
                 scan_lock: Arc::default(),
                 scans: watch::Sender::default(),
             },
             exit,
         ))
+    }
+
+    pub(crate) fn get_signer_id(&self) -> u64 {
+        self.signer_id
+    }
+
+    /// Returns the `signer` of this process's batches, if the known rules have it.
+    pub(crate) fn find_signer(&self, requires_streak: bool) -> Option<BatchSigner> {
+        (requires_streak || self.client.get_rule_set().has_streaks)
+            .then_some(BatchSigner { id: self.signer_id, requires_streak })
     }
 
     /// Waits until every clone is dropped, and returns the cause if the journal has failed.

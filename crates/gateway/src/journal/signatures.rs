@@ -5,14 +5,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::Hash;
 
 use super::{
+    index::has_foreign_transaction,
     keys::Table,
     records::{Records, Trailing},
     retention::PRUNED_PER_OPERATION,
     streak::{Streak, find_streak},
 };
+use crate::identity::{Digest, Identity};
 
 /// What holds for all signed copies of one batch.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct SignedCopies {
     /// The last ledger time at which one can settle.
     pub last_ms: u64,
@@ -20,6 +22,25 @@ pub(super) struct SignedCopies {
     pub ledger_size: u64,
     /// Is set if each is valid only within this streak.
     pub streak: Option<Streak>,
+    /// Is set if all carry the same transaction ids.
+    pub transactions: Option<SignedTransactions>,
+}
+
+/// The ledger refuses a copy once another signer has used one of its transaction ids after its history check.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct SignedTransactions {
+    /// From [`Identity::compute_transactions_digest`].
+    pub digest: Digest,
+    /// One for each process that has signed a copy.
+    pub signer_ids: Vec<u64>,
+}
+
+impl SignedTransactions {
+    fn merge(mut self, other: &Self) -> Option<Self> {
+        self.signer_ids.retain(|id| !other.signer_ids.contains(id));
+        self.signer_ids.splice(..0, other.signer_ids.iter().copied());
+        (self.digest == other.digest).then_some(self)
+    }
 }
 
 /// `last_ms`, then from version 4 `ledger_size`.
@@ -30,6 +51,7 @@ type SignatureRecord = (u64, Trailing<(u64, Trailing<Validity>)>);
 struct Validity {
     window_end_ms: u64,
     streak: Option<Streak>,
+    transactions: Option<SignedTransactions>,
 }
 
 fn build_key(signed_hash: Hash) -> Vec<u8> {
@@ -44,11 +66,13 @@ pub(super) fn find_signature(records: Records, signed_hash: Hash) -> Result<Opti
         return Ok(None);
     };
     let (ledger_size, validity) = rest.map_or((0, None), |(ledger_size, validity)| (ledger_size, validity.0));
-    let streak = validity.and_then(|validity| validity.streak);
+    let (streak, transactions) =
+        validity.map_or((None, None), |validity| (validity.streak, validity.transactions));
     Ok((streak.is_none() || streak == find_streak(records)?).then_some(SignedCopies {
         last_ms,
         ledger_size,
         streak,
+        transactions,
     }))
 }
 
@@ -60,16 +84,41 @@ pub(super) fn record_signature(
     copy: SignedCopies,
 ) -> Result<()> {
     let (stored, last_ms) = (find_signature(records, signed_hash)?, copy.last_ms.min(window_end_ms - 1));
-    let copies = stored.map_or(SignedCopies { last_ms, ..copy }, |stored| SignedCopies {
-        last_ms: last_ms.max(stored.last_ms),
-        ledger_size: copy.ledger_size.max(stored.ledger_size),
-        streak: copy.streak.filter(|_| copy.streak == stored.streak),
-    });
-    if stored == Some(copies) {
+    let copies = match &stored {
+        None => SignedCopies { last_ms, ..copy },
+        Some(stored) => SignedCopies {
+            last_ms: last_ms.max(stored.last_ms),
+            ledger_size: copy.ledger_size.max(stored.ledger_size),
+            streak: copy.streak.filter(|_| copy.streak == stored.streak),
+            transactions: copy.transactions.and_then(|new| new.merge(stored.transactions.as_ref()?)),
+        },
+    };
+    if stored.as_ref() == Some(&copies) {
         return Ok(());
     }
-    let validity = Validity { window_end_ms, streak: copies.streak };
+    let validity = Validity { window_end_ms, streak: copies.streak, transactions: copies.transactions };
     records.put_value(&build_key(signed_hash), &(copies.last_ms, copies.ledger_size, validity))
+}
+
+/// Forgets the signed copies of `message` if another signer's transaction id has made all of them stale, and returns
+/// whether it has. The index must have no gap up to `ledger_size`, so that it has any copy that was ordered first.
+pub(super) fn remove_overtaken_signature(
+    records: Records,
+    signed_hash: Hash,
+    message: &Identity,
+    ledger_size: u64,
+) -> Result<bool> {
+    let Some(SignedCopies { ledger_size: start, transactions: Some(signed), .. }) =
+        find_signature(records, signed_hash)?
+    else {
+        return Ok(false);
+    };
+    let is_stale = message.compute_transactions_digest() == Some(signed.digest)
+        && has_foreign_transaction(records, message, start..ledger_size, &signed.signer_ids)?;
+    if is_stale {
+        remove_signature(records, signed_hash)?;
+    }
+    Ok(is_stale)
 }
 
 /// Call it for an entry, since any other copy now only gets that entry's receipt.

@@ -335,7 +335,7 @@ mod tests {
             let time_ms = payment.window.get_earliest_ms() + 1000;
             payment.origin =
                 Some(Origin { token: String::new(), accepted_at_ms: time_ms, is_charged: false });
-            let copy = SignedCopies { last_ms: time_ms - 1, ledger_size: 0, streak: None };
+            let copy = SignedCopies { last_ms: time_ms - 1, ..Default::default() };
             record_signature(records, compute_signed_hash(&payment.batch), u64::MAX, copy).unwrap();
             insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
             for ledger_time_ms in [Some(time_ms), None] {

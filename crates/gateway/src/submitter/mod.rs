@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::Result;
 use meridel_client::{Client, get_unix_ms};
-use meridel_types::{BatchSigner, ErrorCode};
+use meridel_types::ErrorCode;
 use serde::Serialize;
 use tokio::{
     sync::{Notify, watch},
@@ -33,7 +33,7 @@ use crate::{
     message::Payment,
     monitoring::Monitor,
     result::PaymentResult,
-    scheduler::{ExpiryStart, Progress, Queue, generate_number},
+    scheduler::{ExpiryStart, Progress, Queue},
 };
 
 /// Until this long after the start, `/healthz` waits for the first round instead of failing.
@@ -57,8 +57,6 @@ pub(crate) struct Submitter {
     driver: Driver,
     pub reader: LedgerReader,
     validity_ms: u64,
-    /// Is random, so that no other process continues this one's streak.
-    signer_id: u64,
     queue: Mutex<Queue>,
     queue_change: Notify,
     monitor: Arc<Monitor>,
@@ -92,7 +90,6 @@ impl Submitter {
             client,
             driver,
             validity_ms,
-            signer_id: generate_number(),
             queue: Mutex::new(queue),
             queue_change: Notify::new(),
             monitor,
@@ -198,12 +195,6 @@ impl Submitter {
         };
         let expiry_start = Some(ExpiryStart::new(expiry));
         self.update_queue(|queue| queue.insert_payment(pending, expiry_start, self.estimate_time_ms()))
-    }
-
-    /// Returns the `signer` of a batch, if the known rules have it.
-    fn find_signer(&self, requires_streak: bool) -> Option<BatchSigner> {
-        (requires_streak || self.client.get_rule_set().has_streaks)
-            .then_some(BatchSigner { id: self.signer_id, requires_streak })
     }
 
     pub fn lock_queue(&self) -> MutexGuard<'_, Queue> {

@@ -208,7 +208,11 @@ impl Submitter {
         self.start_attempts(&candidates, ledger, &payment_key).await?;
         self.lock_queue().set_round_failure(None);
         self.has_completed_round.send_replace(true);
-        let streak = self.driver.journal.find_streak().filter(|streak| streak.signer_id == self.signer_id);
+        let streak = self
+            .driver
+            .journal
+            .find_streak()
+            .filter(|streak| streak.signer_id == self.driver.journal.get_signer_id());
         last_read.replace(ReusableRead { start, ledger, clock, payment_key }, streak);
         Ok(ledger.time_ms)
     }
@@ -297,7 +301,10 @@ impl Submitter {
 
     async fn has_signed_entry(&self, position: u64) -> Result<bool> {
         let entry = self.client.get_committed_receipt(position).await?.entry;
-        Ok(entry.as_batch().and_then(|batch| batch.signer).is_some_and(|signer| signer.id == self.signer_id))
+        Ok(entry
+            .as_batch()
+            .and_then(|batch| batch.signer)
+            .is_some_and(|signer| signer.id == self.driver.journal.get_signer_id()))
     }
 
     /// Carries out the verdict in a task of its own. The result completes once the key is free.
@@ -331,10 +338,7 @@ impl Submitter {
         (sequence, failure_count): (u64, u32),
     ) -> Option<PaymentResult> {
         let (predecessor, predecessor_progress) = predecessor.unzip();
-        let sign = |batch| {
-            let signer = self.find_signer(attempt.streak.is_some());
-            turn.sign_batch(Batch { predecessor, chain_link: link, signer, ..batch })
-        };
+        let sign = |batch| turn.sign_batch(Batch { predecessor, chain_link: link, ..batch });
         let send = |signed| async move {
             tokio::select! {
                 biased;

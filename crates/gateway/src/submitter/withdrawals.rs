@@ -41,7 +41,7 @@ impl RecordSender for Submitter {
     /// Signs without the HSM.
     async fn send_record(&self, mut batch: Batch) -> Result<Receipt> {
         ensure!(!self.reader.is_halted(), "the ledger is halted");
-        batch.signer = self.find_signer(false);
+        batch.signer = self.driver.journal.find_signer(false);
         let payment_key = self.reader.get_payment_key();
         let secret = match &*payment_key {
             KeyHandle::Memory(secret) => SecretKey::clone(secret),

@@ -22,7 +22,7 @@ fn get_bank_path(cluster: &Cluster, name: &str) -> PathBuf {
 }
 
 /// Starts a gateway whose state directory is `backup`, with `payment_key` or the bank's first key.
-fn start_second_site(cluster: &Cluster, payment_key: Option<&str>) -> Gateway {
+pub fn start_second_site(cluster: &Cluster, payment_key: Option<&str>) -> Gateway {
     let text = fs::read_to_string(cluster.devnet.get_node(0).get_client_config_path()).unwrap();
     let mut config: toml::Table = text.parse().unwrap();
     config["state_directory"] = "backup".into();

@@ -34,6 +34,7 @@ mod similar_payments;
 mod times;
 mod timing;
 mod tokens;
+mod two_journals;
 mod upgrade;
 mod withdrawals;
 

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use meridel_types::{
     BankId, BatchKey, BatchRecord, DAY_MS, Entry, ExecutedEntry, IndexUpdates, Uetr, compute_uetr_end_day,
-    derive_index_updates, list_settled_uetrs,
+    derive_index_updates, derive_transaction_records, list_settled_uetrs,
 };
 
 /// A call of `DuplicateTable::restore_records` on a history of `size` entries.
@@ -36,17 +36,18 @@ impl Table {
         }
     }
 
-    fn insert_records(&mut self, entry: &Entry, updates: IndexUpdates) {
-        self.batch_records.extend(updates.into_iter().flatten());
+    fn insert_records(&mut self, entry: &Entry, position: u64, updates: IndexUpdates) {
+        self.batch_records
+            .extend(updates.into_iter().flatten().chain(derive_transaction_records(entry, position)));
         self.uetr_end_days
             .extend(list_settled_uetrs(entry).map(|key| (key, compute_uetr_end_day(entry.time_ms))));
     }
 
     /// A batch that filled a gap has no index updates, and leaves no UETR either.
-    pub fn append_entry(&mut self, executed: &ExecutedEntry) {
+    pub fn append_entry(&mut self, position: u64, executed: &ExecutedEntry) {
         self.set_time(executed.entry.time_ms);
         if executed.index_updates[0].is_some() {
-            self.insert_records(&executed.entry, executed.index_updates);
+            self.insert_records(&executed.entry, position, executed.index_updates);
         }
     }
 
@@ -62,7 +63,11 @@ impl Table {
             let Some(ExecutedEntry { entry, .. }) = executed else { continue };
             let id_key = derive_index_updates(entry, 0, None)[0].map(|(key, _)| key);
             let previous = id_key.and_then(|key| self.batch_records.get(&key).copied());
-            self.insert_records(entry, derive_index_updates(entry, position as u64, previous));
+            self.insert_records(
+                entry,
+                position as u64,
+                derive_index_updates(entry, position as u64, previous),
+            );
         }
     }
 
@@ -82,7 +87,11 @@ impl Table {
             while let Some(reset) = resets.next_if(|reset| reset.size == size) {
                 self.restore_records(&entries[..size], reset.first_position, reset.time_ms);
             }
-            entries.get(size).into_iter().flatten().for_each(|executed| self.append_entry(executed));
+            entries
+                .get(size)
+                .into_iter()
+                .flatten()
+                .for_each(|executed| self.append_entry(size as u64, executed));
         }
         self.begin_checkpoint();
         self.complete_checkpoint();

@@ -208,7 +208,8 @@ impl Table {
                 self.window.record_entry(position, entry.time_ms, get_day(entry.time_ms));
             }
         }
-        self.shared.insert_updates(entries.iter().map(|executed| &executed.index_updates), self.window.day);
+        let updates = entries.iter().map(|executed| (&executed.entry, &executed.index_updates));
+        self.shared.insert_updates(first_position, updates, self.window.day);
     }
 
     pub fn freeze(&mut self) -> Frozen {
@@ -252,8 +253,8 @@ impl Table {
             }
             _ => None,
         };
-        self.shared
-            .insert_updates([&derive_index_updates(&entry, position, previous)].into_iter(), self.window.day);
+        let updates = derive_index_updates(&entry, position, previous);
+        self.shared.insert_updates(position, [(&entry, &updates)].into_iter(), self.window.day);
         self.shared.insert_uetrs([&entry].into_iter());
         *next_position = position + 1;
         if self.shared.count_active_records() >= REBUILD_RECORD_COUNT {

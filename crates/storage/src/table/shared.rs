@@ -11,7 +11,7 @@ use std::{
 
 use meridel_types::{
     BankId, BatchKey, BatchRecord, Entry, ExecutedEntry, IndexUpdates, SignedBatch, TableKey as Key,
-    TableKeyHasher, Uetr, compute_uetr_end_day,
+    TableKeyHasher, Uetr, compute_uetr_end_day, derive_transaction_records,
 };
 
 use super::{
@@ -128,15 +128,20 @@ impl SharedTable {
         }
     }
 
-    /// Makes `day` the current day.
+    /// Inserts the records of the entries from `first_position` on, and makes `day` the current day.
     pub(super) fn insert_updates<'a>(
         &self,
-        updates: impl ExactSizeIterator<Item = &'a IndexUpdates>,
+        first_position: u64,
+        entries: impl ExactSizeIterator<Item = (&'a Entry, &'a IndexUpdates)>,
         day: u32,
     ) {
-        let mut records = Vec::with_capacity(updates.len());
-        for (key, record) in updates.flatten().flatten() {
-            records.push(encode_batch_record(self.hasher.derive_batch_key(key), record));
+        let mut records = Vec::with_capacity(entries.len());
+        let mut add_record = |(key, record): (BatchKey, BatchRecord)| {
+            records.push(encode_batch_record(self.hasher.derive_batch_key(&key), &record))
+        };
+        for (position, (entry, updates)) in std::iter::zip(first_position.., entries) {
+            updates.iter().flatten().copied().for_each(&mut add_record);
+            derive_transaction_records(entry, position).for_each(&mut add_record);
         }
         for records in records.chunks(LOCKED_KEY_COUNT) {
             self.write_view().active_batches.insert_all(records);
