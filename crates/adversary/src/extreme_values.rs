@@ -103,7 +103,7 @@ impl ExtremeValues {
 
     fn mutate_range(&mut self, range: &mut LaneRange) {
         match self.context.random.random_range(0..6) {
-            0 => range.lane.owner = self.context.random.random(),
+            0 => range.lane.owner = self.context.random.random::<u8>().into(),
             1 => range.lane.class = SizeClass::ALL[1 - range.lane.class as usize],
             2 => range.checksum = !range.checksum,
             _ => self.mutate_fields(&mut [&mut range.start, &mut range.length]),

@@ -97,10 +97,9 @@ pub struct Settings {
     /// Only the simulator changes it.
     #[serde(skip)]
     pub relay_count: Option<usize>,
-    /// With more voters than this, and at most 256, only so many hubs own lanes, and the others hang below them.
-    /// That shortens the latency of 151 simulated voters. It is off, and only the simulator sets it, because nothing
-    /// replaces a failed hub yet. Every node needs the same value. See journal/hubs-and-trees.md.
-    #[serde(skip)]
+    /// With more voters than this, only so many hubs own lanes, and the others hang below them. That shortens the latency
+    /// of 151 simulated voters. It is off until runs on separate machines confirm the gain. Every node needs the same
+    /// value. See journal/hubs-and-trees.md.
     pub hub_count: Option<usize>,
     /// The size at which a leader stops adding work to a block, and catch-up to a response.
     pub target_block_bytes: usize,

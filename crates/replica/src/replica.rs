@@ -119,7 +119,7 @@ impl<S: Store> Replica<S> {
         );
         let epoch = EpochState::new(&ledger, signer, config.bank);
         let quorums = Quorums::from(&*epoch.membership);
-        let lanes = Lanes::new(0, quorums, None, Hash::ZERO);
+
         let mut replica = Self {
             view: ViewState::new(&epoch, now.monotonic_us),
             overlay: Overlay::default(),
@@ -127,8 +127,8 @@ impl<S: Store> Replica<S> {
             outbox: Outbox::new(config.bank),
             carrier: Carrier::default(),
             continuity: Continuity::default(),
-            cutter: Cutter::new(&lanes),
-            lanes,
+            cutter: Cutter::default(),
+            lanes: Lanes::new(0, quorums, Default::default(), None, Hash::ZERO),
             forwarding: Forwarding::default(),
             pulls: Pulls::new(quorums),
             staging: Staging::default(),

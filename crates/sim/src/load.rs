@@ -2,9 +2,11 @@
 
 mod report;
 
+use std::num::NonZero;
+
 use meridel_replica::{Settings, VoteRouting};
 use meridel_types::{
-    Batch, MAX_REFERENCE_BYTES, Transfer, Uetr, api::Request, compute_default_fault_bound,
+    Accusation, Batch, MAX_REFERENCE_BYTES, Transfer, Uetr, api::Request, compute_default_fault_bound,
     select_default_scheme, testing::get_euro,
 };
 use rand::{RngExt, distr::weighted::WeightedIndex};
@@ -24,6 +26,8 @@ const INITIAL_BALANCE: i64 = 1_000_000_000_000;
 pub struct LoadOptions {
     pub voter_count: usize,
     pub vote_routing: Option<VoteRouting>,
+    /// See [`Settings::hub_count`].
+    pub hub_count: Option<usize>,
     /// Node `i` is at site `i % site_count`. Sites are 15 ms apart, and their nodes 0.5 ms.
     pub site_count: usize,
     /// Each node's uplink and downlink.
@@ -35,6 +39,8 @@ pub struct LoadOptions {
     pub packet_cost: Option<PacketCost>,
     /// They crash when the load starts.
     pub dead_nodes: Vec<NodeIndex>,
+    /// A proof excludes one voter in each interval, from the last index down.
+    pub exclusion_interval_s: Option<NonZero<u64>>,
     /// The mean of Poisson arrivals, over all banks whose node is correct and running.
     pub batches_per_s: u64,
     /// Ten transfers make a batch of about 550 bytes.
@@ -55,6 +61,8 @@ impl Default for LoadOptions {
         Self {
             voter_count: 31,
             vote_routing: None,
+            hub_count: None,
+            exclusion_interval_s: None,
             site_count: 5,
             link_mbit_s: Some(100),
             slow_nodes: Vec::new(),
@@ -77,7 +85,11 @@ impl LoadOptions {
     pub fn build_config(&self) -> ClusterConfig {
         ClusterConfig {
             signature_scheme: select_default_scheme(self.voter_count),
-            settings: Settings { vote_routing: self.vote_routing, ..Settings::default() },
+            settings: Settings {
+                vote_routing: self.vote_routing,
+                hub_count: self.hub_count,
+                ..Settings::default()
+            },
             spare_count: 0,
             initial_balance: INITIAL_BALANCE,
             packet_cost: self.packet_cost,
@@ -143,6 +155,13 @@ impl Cluster {
                 break;
             }
             before_second(self, second)?;
+            if let Some(interval_s) = options.exclusion_interval_s.filter(|_| second < options.duration_s)
+                && (second + 1) % interval_s == 0
+                && let Some(offender) = (0..self.config.voter_count).nth_back((second / interval_s) as usize)
+            {
+                let accusation = Accusation::from(&self.build_proof(offender));
+                self.send_request(senders[0], Request::RaiseFlag(Box::new(accusation)), Retry::Never);
+            }
             let end_us = self.now_us + SECOND_US;
             while second < options.duration_s && options.batches_per_s > 0 && (arrival_us as u64) < end_us {
                 self.run_for((arrival_us as u64).saturating_sub(self.now_us))?;

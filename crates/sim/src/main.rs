@@ -101,6 +101,12 @@ struct LoadArguments {
     /// Use the data path without lanes at any number of voters.
     #[arg(long)]
     relays: bool,
+    /// Use lanes with this many hubs, and trees below them.
+    #[arg(long)]
+    hubs: Option<usize>,
+    /// Excludes one voter by a proof in each interval of this many seconds.
+    #[arg(long)]
+    exclusion_interval: Option<NonZero<u64>>,
     /// Batches per second, over all banks.
     #[arg(long, default_value_t = 2_000)]
     rate: u64,
@@ -152,6 +158,8 @@ impl LoadArguments {
             duration_s: self.duration.get(),
             drain_s: self.drain,
             vote_routing: self.relays.then_some(meridel_replica::VoteRouting::Relays),
+            hub_count: self.hubs,
+            exclusion_interval_s: self.exclusion_interval,
             seed: self.seed,
         })
     }

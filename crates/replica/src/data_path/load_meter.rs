@@ -55,7 +55,8 @@ impl LoadMeter {
     }
 
     pub fn compute_limits(&self, quorums: Quorums) -> LoadLimits {
-        let compute_lane_bytes = |duration_us| self.compute_bytes(duration_us) / quorums.voter_count as u64;
+        let compute_lane_bytes =
+            |duration_us| self.compute_bytes(duration_us) / quorums.count_owners() as u64;
         LoadLimits {
             max_credit_bytes: quorums.compute_max_credit_bytes(self.compute_bytes(CREDIT_US)),
             optimistic_bytes: MIN_OPTIMISTIC_BYTES.max(compute_lane_bytes(OPTIMISTIC_US)),

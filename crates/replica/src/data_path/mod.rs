@@ -36,7 +36,7 @@ use crate::{
         carrier::{Carrier, SenderRole},
         lanes::{Cutter, Lanes, Quorums, VerificationResult},
         load_meter::{LoadLimits, MIN_OPTIMISTIC_BYTES},
-        outbox::Route,
+        outbox::{NEAR_PENALTY_BYTES, Route},
         packets::Packet,
         pulls::Pulls,
         timing::Timing,
@@ -59,6 +59,8 @@ const NEAR_HANDOFF_SPACING_US: u64 = 4_000;
 const HANDOFF_SPACING_PER_VOTER_US: u64 = 75;
 /// On a local network a handoff costs a hop and a verification, and gains nothing until the own lane is saturated.
 const LOCAL_PENALTY_BYTES: u64 = 512 << 10;
+/// With trees, a hub hands off once its own open batches exceed another lane by this much.
+const OWN_HUB_PREFERENCE_BYTES: u64 = 1 << 10;
 /// Ranks a carrier that stalls or withholds its lane behind a saturated one.
 const UNRELIABLE_PENALTY_BYTES: u64 = 4 << 20;
 const MAX_HANDOFF_BYTES: usize = 256 << 10;
@@ -92,17 +94,17 @@ impl<S: Store> Replica<S> {
         if let Some((voter_map, own_index)) =
             voter_map.as_ref().zip(own_index).filter(|_| self.lanes.is_active())
         {
-            self.lanes.enter_next_epoch(quorums, own_index, voter_map);
-            self.cutter.enter_next_epoch(quorums, voter_map);
+            self.lanes.enter_next_epoch(quorums, table.clone(), own_index, voter_map);
+            self.cutter.enter_next_epoch(voter_map);
             // The replies show at once which voters have restarted their lanes.
-            self.has_taken_lane_data = false;
+            self.has_taken_lane_data &= !self.owns_lanes();
             self.count_event("continued_lanes");
         } else {
             let seed = Hash::digest_parts(&[&self.generate_nonce().0]);
-            self.lanes = Lanes::new(epoch, quorums, own_index, seed);
-            (self.cutter, self.carrier) = (Cutter::new(&self.lanes), Carrier::default());
+            self.lanes = Lanes::new(epoch, quorums, table.clone(), own_index, seed);
+            (self.cutter, self.carrier) = (Cutter::default(), Carrier::default());
         }
-        self.lanes.set_table(table);
+        self.lanes.set_table(table, self.now.monotonic_us);
         self.pulls = Pulls::new(quorums);
         self.pulls
             .set_owners((0..quorums.voter_count).map(|voter| self.epoch.get_bank(voter as _)).collect());
@@ -110,12 +112,30 @@ impl<S: Store> Replica<S> {
         self.inline_work.set_voter_count(quorums.voter_count);
         self.inline_work.set_lanes(has_lanes);
         self.carrier.set_voter_count(quorums.count_owners());
-        self.outbox.enter_epoch(self.owns_lanes(), quorums.fault_bound);
+        self.connect_hubs();
         let is_lost = |carrier| voter_map.is_none() || self.epoch.membership.find_index(carrier).is_none();
-        self.packets.set_voters(self.overlay.get_other_hubs(&self.epoch.other_voters), own_bank);
         self.packets.drop_handoffs(is_lost);
         self.packets.expedite_packets();
         self.outbox.repeat_placements(is_lost, self.now.monotonic_us);
+    }
+
+    /// Runs after the lanes have got a new table. Origins place again what a former hub has carried.
+    pub(crate) fn connect_hubs(&mut self) {
+        let (table, membership) = (self.overlay.get_table(), &self.epoch.membership);
+        let quorums = Quorums { hub_count: table.count_hubs(), ..Quorums::from(&**membership) };
+        self.cutter.set_lanes(&self.lanes);
+        self.outbox.enter_epoch(self.owns_lanes(), quorums.count_faulty_owners());
+        self.packets.set_voters(self.overlay.get_other_hubs(&self.epoch.other_voters), self.config.bank);
+        if table.has_trees() {
+            let is_lost =
+                |carrier| membership.find_index(carrier).is_some_and(|voter| !table.is_hub(voter.into()));
+            self.packets.drop_handoffs(is_lost);
+            self.outbox.repeat_placements(is_lost, self.now.monotonic_us);
+            if !self.owns_lanes() {
+                self.carrier = Carrier::default();
+            }
+            self.carrier.set_voter_count(quorums.count_owners());
+        }
     }
 
     pub(crate) fn owns_lanes(&self) -> bool {
@@ -155,7 +175,7 @@ impl<S: Store> Replica<S> {
         self.lanes.restart_timers();
         self.outbox.enter_view(now_us);
         self.enter_staging_view();
-        if self.lanes.is_active() && !self.is_leader() {
+        if self.has_acknowledgments() && !self.is_leader() {
             self.packets.schedule_packet(self.view.leader, now_us);
         } else if !self.has_lanes() {
             self.carrier = Carrier::default();
@@ -291,9 +311,14 @@ impl<S: Store> Replica<S> {
         next_leader.unwrap_or_else(|| self.epoch.find_leader(view))
     }
 
+    /// A leaf acknowledges only large batches, which are rare.
+    fn has_acknowledgments(&self) -> bool {
+        self.owns_lanes() || self.lanes.has_unordered_batches()
+    }
+
     pub(crate) fn schedule_acknowledgments(&mut self) {
         let leader = self.get_acknowledged_leader();
-        if self.lanes.is_active() && leader != self.config.bank {
+        if self.has_acknowledgments() && leader != self.config.bank {
             self.schedule_spaced_packet(leader);
         }
     }
@@ -330,17 +355,22 @@ impl<S: Store> Replica<S> {
                     .then(|| self.outbox.build_leader_route(leader, class, block_bytes, timing.now_us)),
             );
         }
-        let mut routes = Vec::with_capacity(self.epoch.membership.get_voter_count());
+        let mut routes = Vec::with_capacity(self.get_other_hubs().len() + 1);
+        // With trees a hub's uplink also feeds its children, so a busy hub spreads its batches like a leaf.
+        let is_spread = self.overlay.has_trees() && class == SizeClass::Small;
         if self.owns_lanes() {
             let (grant_bytes, is_saturated) =
                 (self.compute_grant_bytes(own_bank, class), self.is_lane_saturated(class));
             // A lane with capacity takes a batch before the next is placed.
             let grant_bytes =
                 if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes(class)) };
-            routes.push(self.outbox.build_own_route(class, grant_bytes, is_saturated));
+            let mut route = self.outbox.build_own_route(class, grant_bytes, is_saturated);
+            route.cost_bytes += u64::from(is_spread) * (NEAR_PENALTY_BYTES - OWN_HUB_PREFERENCE_BYTES);
+            routes.push(route);
         }
         let limits = self.pacing.compute_limits();
         let penalty_bytes = match (self.peers.is_wide_area(), class) {
+            _ if is_spread => 0,
             (false, _) => LOCAL_PENALTY_BYTES,
             (true, SizeClass::Small) => self.lanes.get_preferred_bytes().min(limits.origin_bytes),
             (true, SizeClass::Large) => 0,
@@ -348,11 +378,21 @@ impl<S: Store> Replica<S> {
         // Lanes grow with the load, and so does the difference in bytes that outweighs a hop between sites.
         let far_penalty_bytes = limits.optimistic_bytes - MIN_OPTIMISTIC_BYTES;
         // The first of equal routes is chosen, and all origins start to hand off small batches at the same time.
-        let first_index = self.find_voter(own_bank).filter(|_| class == SizeClass::Small).unwrap_or(0);
-        for voter in (first_index..self.epoch.membership.get_voter_count()).chain(0..first_index) {
-            let bank = self.epoch.get_bank(voter as _);
+        let (own_index, hubs) =
+            (self.find_voter(own_bank), self.overlay.get_other_hubs(&self.epoch.other_voters));
+        let first_index = match (own_index, class) {
+            (Some(index), SizeClass::Small) if self.overlay.has_trees() => {
+                let near = Vec::from_iter((0..hubs.len()).filter(|index| self.peers.is_near(hubs[*index])));
+                // Sites can take turns at the voter indexes, so the index itself would select few of the near hubs.
+                let turn = index.wrapping_mul(0x9e37_79b9) >> 16;
+                near.get(turn % near.len().max(1)).copied().unwrap_or(0)
+            }
+            (Some(index), SizeClass::Small) => index,
+            _ => 0,
+        };
+        for &bank in hubs[first_index..].iter().chain(&hubs[..first_index]) {
             // The lane of a proven liar ends with the epoch.
-            if self.overlay.get_table().is_hub(voter)
+            if let Some(voter) = self.epoch.membership.find_index(bank).map(usize::from)
                 && self.peers.is_connected(bank)
                 && !self.inline_work.has_proof(bank)
                 && !self.pacemaker.is_silent(bank)
@@ -394,8 +434,7 @@ impl<S: Store> Replica<S> {
     /// Returns the owners whose data could reach the leader alone. Waiting for all of many would cost more than it saves.
     pub(crate) fn list_stalling_owners(&self) -> Vec<usize> {
         let stalled = self
-            .epoch
-            .other_voters
+            .get_other_hubs()
             .iter()
             .filter(|bank| self.packets.is_stalling(**bank, self.now.monotonic_us));
         let owners = Vec::from_iter(stalled.filter_map(|bank| self.find_voter(*bank)));

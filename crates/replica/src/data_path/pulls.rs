@@ -53,7 +53,8 @@ struct MissingBlock {
     needs_whole: bool,
     /// The voters of the block that have not been asked.
     sources: Vec<BankId>,
-    vote_count: usize,
+    /// The voters of the block. With trees, also the parents whose aggregates name it.
+    voters: Vec<BankId>,
     /// When the cut had arrived, or a correct voter had voted.
     known_us: Option<u64>,
     /// The source of the open request, and its deadline.
@@ -170,13 +171,17 @@ impl Pulls {
 
     /// Counts the first prepare vote of `voter` at a height, which names a block that this node lacks.
     pub fn record_vote(&mut self, key: BlockKey, voter: BankId, now_us: u64) {
+        let mut siblings = self.missing.range((key.0, Hash::ZERO)..(key.0 + 1, Hash::ZERO));
+        if self.quorums.hub_count.is_some() && siblings.any(|(_, block)| block.voters.contains(&voter)) {
+            return;
+        }
         let block = self
             .missing
             .entry(key)
             .or_insert_with(|| MissingBlock { needs_whole: true, ..Default::default() });
         block.sources.push(voter);
-        block.vote_count += 1;
-        if block.vote_count > self.quorums.fault_bound {
+        block.voters.push(voter);
+        if block.voters.len() > self.quorums.count_faulty_owners() {
             block.known_us.get_or_insert(now_us);
         }
     }
@@ -409,7 +414,7 @@ impl Pulls {
         contents: Vec<RangeContent>,
         byte_count: usize,
     ) -> (Vec<KeptBlock>, usize) {
-        self.earned_bytes += COPY_COUNT * byte_count as u64 / self.quorums.voter_count as u64;
+        self.earned_bytes += COPY_COUNT * byte_count as u64 / self.quorums.count_owners() as u64;
         for RangeContent { range, is_held, .. } in &contents {
             match (self.pull_scores.get_mut(&range.lane), is_held) {
                 (Some(score), true) => *score = score.saturating_sub(1),
@@ -460,7 +465,7 @@ impl Pulls {
             block.contents.iter_mut().filter(|(content, _)| requested.contains(&content.range))
         {
             *request_count += 1;
-            popular.extend((*request_count > self.quorums.fault_bound).then_some(content.range));
+            popular.extend((*request_count > self.quorums.count_faulty_owners()).then_some(content.range));
             ranges.push((content.range, content.batches.clone()));
         }
         let message = match ranges.len() {

@@ -25,7 +25,8 @@ impl SizeClass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct LaneId {
     /// A voter index.
-    pub owner: u8,
+    #[borsh(serialize_with = "varint::write_index", deserialize_with = "varint::read_index")]
+    pub owner: u16,
     pub class: SizeClass,
 }
 

@@ -242,13 +242,11 @@ impl<S: Store> Replica<S> {
             let ranges = Vec::from_iter(input.contents.iter().map(|content| content.range));
             // The own lane's data must leave with the preview, or the voters could not start before the cut.
             self.lanes.record_cut(&ranges);
-            self.epoch
-                .other_voters
-                .iter()
-                .for_each(|bank| self.packets.schedule_packet(*bank, self.now.monotonic_us));
+            let hubs = self.get_other_hubs().to_vec();
+            hubs.iter().for_each(|bank| self.packets.schedule_packet(*bank, self.now.monotonic_us));
             let preview =
                 CutPreview { epoch, view, parent_height, parent_hash, time_ms: input.time_ms, ranges };
-            self.send_message(self.get_other_hubs().to_vec(), Message::CutPreview(Arc::new(preview)));
+            self.send_message(hubs, Message::CutPreview(Arc::new(preview)));
         }
     }
 

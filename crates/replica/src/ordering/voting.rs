@@ -107,7 +107,9 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         if self.overlay.has_trees() {
-            self.send_message(Vec::from_iter(self.overlay.get_parent()), message);
+            // A parent's vote leaves in its aggregate.
+            let parent = self.overlay.get_parent().filter(|_| self.overlay.get_children().is_empty());
+            self.send_message(Vec::from_iter(parent), message);
             return self.handle_vote(self.config.bank, &vote).map(drop);
         }
         let (mut voters, now_us) = (self.epoch.other_voters.clone(), self.now.monotonic_us);
@@ -163,8 +165,7 @@ impl<S: Store> Replica<S> {
         {
             return Ok(Disposition::Done);
         }
-        let max_height = self.epoch.signer.get_highest().get_rank().height + 2 * MAX_VIEW_DEPTH as u64;
-        if rank.view > self.view.number || rank.height > max_height {
+        if rank.view > self.view.number || rank.height > self.compute_max_vote_height() {
             return Ok(Disposition::Deferred);
         }
         self.peers.by_bank.entry(sender).and_modify(|peer| peer.needs_catch_up = false);
@@ -174,13 +175,11 @@ impl<S: Store> Replica<S> {
         match recorded {
             Recorded::Repeated(earlier) => self.report_statements(sender, voter, [*earlier, signed]),
             Recorded::First { is_quorum } => {
-                self.collect_subtree_vote(voter, &statement);
+                self.collect_subtree_vote(voter, &signed);
                 self.answer_conflicting_vote(sender, &statement);
                 let key = (rank.height, statement.block_hash);
                 let is_missing = self.chain.find_block(key).is_none();
-                let is_pullable =
-                    self.lanes.is_active() && rank.view == self.view.number && rank.height > root_height;
-                if is_missing && is_pullable && statement.kind == StatementKind::Prepare {
+                if is_missing && self.is_pullable(rank) && statement.kind == StatementKind::Prepare {
                     self.pulls.record_vote(key, sender, self.now.monotonic_us);
                 }
                 if is_quorum && is_missing {
@@ -196,16 +195,27 @@ impl<S: Store> Replica<S> {
         Ok(Disposition::Done)
     }
 
-    /// A correct voter of another block holds the leader's signature on that one, and then has a proof.
-    fn answer_conflicting_vote(&mut self, sender: BankId, vote: &Statement) {
+    fn compute_max_vote_height(&self) -> u64 {
+        self.epoch.signer.get_highest().get_rank().height + 2 * MAX_VIEW_DEPTH as u64
+    }
+
+    /// Returns true if a vote at `rank` names a source for its block.
+    pub(crate) fn is_pullable(&self, rank: Rank) -> bool {
+        let heights = self.chain.root.get_rank().height + 1..=self.compute_max_vote_height();
+        self.lanes.is_active() && rank.view == self.view.number && heights.contains(&rank.height)
+    }
+
+    /// Returns true if the leader has proposed another block to this node. A correct voter of `vote` holds the leader's
+    /// signature on that one, and then has a proof.
+    pub(crate) fn answer_conflicting_vote(&mut self, sender: BankId, vote: &Statement) -> bool {
         let leader = self.epoch.find_leader_index(vote.view);
-        if let Some(&proposed) =
-            self.epoch.tally.find_statement(vote.get_rank(), StatementKind::Proposal, leader)
-            && proposed.statement.block_hash != vote.block_hash
-            && sender != self.config.bank
-        {
+        let proposed = self.epoch.tally.find_statement(vote.get_rank(), StatementKind::Proposal, leader);
+        let conflicting =
+            proposed.copied().filter(|proposed| proposed.statement.block_hash != vote.block_hash);
+        if let Some(proposed) = conflicting.filter(|_| sender != self.config.bank) {
             self.send_to(sender, Message::LeaderStatement(Box::new(proposed)));
         }
+        conflicting.is_some()
     }
 
     /// Builds and adopts a certificate on a held block, if the votes for it have a quorum.

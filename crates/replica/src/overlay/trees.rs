@@ -4,13 +4,16 @@
 
 use std::sync::Arc;
 
-use meridel_types::{BankId, Statement, StatementKind, VoterIndex};
+use meridel_types::{BankId, MultiSignature, SignedStatement, Statement, StatementKind, VoterIndex};
 
 use crate::{
     Aggregate, Channel, ChildCut, Cut, Fallible, Message, PullResponse, Replica, SizeClass, Store,
     data_path::lanes::RangeContent,
     ordering::chain::compute_block_key,
-    overlay::{collector::Collector, table::Overlay},
+    overlay::{
+        collector::{Collector, VoteParts},
+        table::Overlay,
+    },
     replica::Disposition,
 };
 
@@ -20,9 +23,36 @@ impl<S: Store> Replica<S> {
         let (membership, own_bank) = (&self.epoch.membership, self.config.bank);
         let hub_count = self.config.settings.hub_count.filter(|_| self.are_lanes_selected);
         self.overlay = Overlay::new(&self.epoch.members, membership, hub_count, own_bank);
+        self.reset_collector();
+    }
+
+    /// Changes the table within an epoch.
+    #[expect(dead_code)]
+    pub(crate) fn apply_overlay(&mut self, overlay: Overlay) {
+        let previous = std::mem::replace(&mut self.overlay, overlay);
+        if previous.get_table() == self.overlay.get_table() {
+            return;
+        }
+        if (previous.get_parent(), previous.get_children())
+            != (self.overlay.get_parent(), self.overlay.get_children())
+        {
+            self.reset_collector();
+        }
+        self.lanes.set_table(self.overlay.get_table().clone(), self.now.monotonic_us);
+        self.connect_hubs();
+        self.due.deferred_retry = true;
+    }
+
+    fn reset_collector(&mut self) {
+        let (children, table) = (self.overlay.get_children(), self.overlay.get_table());
         let is_hub = self.overlay.has_trees() && self.overlay.get_parent().is_none();
-        let subtree = self.overlay.get_children().iter().chain(is_hub.then_some(&own_bank));
-        self.collector = Collector::new(subtree.filter_map(|bank| membership.find_index(*bank)));
+        let senders = children.iter().chain((is_hub || !children.is_empty()).then_some(&self.config.bank));
+        let own_index = self.find_voter(self.config.bank).unwrap_or(0);
+        let voters = 0..self.epoch.membership.get_voter_count();
+        let subtree_size = voters.filter(|voter| table.is_in_subtree(own_index, *voter)).count();
+        let level_count = 1 + u64::from(subtree_size > 1 + children.len());
+        self.collector =
+            Collector::new(senders.filter_map(|bank| self.epoch.membership.find_index(*bank)), level_count);
     }
 
     pub(crate) fn get_other_hubs(&self) -> &[BankId] {
@@ -63,8 +93,14 @@ impl<S: Store> Replica<S> {
         message: &Arc<ChildCut>,
     ) -> Fallible<Disposition> {
         let key = compute_block_key(&message.cut.proposal.header);
-        if Some(sender) != self.overlay.get_parent() || self.pulls.has_cut(key) {
+        if self.pulls.has_cut(key) || key.0 <= self.chain.root.get_rank().height {
             return Ok(Disposition::Done);
+        }
+        // The table that makes `sender` the parent may still be on its way.
+        if Some(sender) != self.overlay.get_parent()
+            && sender != self.epoch.find_leader(message.cut.proposal.header.view)
+        {
+            return Ok(Disposition::Deferred);
         }
         let disposition = self.accept_cut(sender, &message.cut)?;
         if self.pulls.has_cut(key) {
@@ -76,10 +112,11 @@ impl<S: Store> Replica<S> {
     }
 
     /// Runs for each first vote of a voter, also this node's.
-    pub(crate) fn collect_subtree_vote(&mut self, voter: VoterIndex, statement: &Statement) {
-        if self.overlay.has_trees() {
-            let is_held = self.holds_block_of(statement);
-            self.collector.record_vote(voter, statement, is_held, self.now.monotonic_us);
+    pub(crate) fn collect_subtree_vote(&mut self, voter: VoterIndex, signed: &SignedStatement) {
+        if self.collector.has_sender(voter) {
+            let (votes, is_held) =
+                (MultiSignature::from_vote(voter, signed.signature), self.holds_block_of(&signed.statement));
+            self.collector.record_votes(voter, &signed.statement, votes, is_held, self.now.monotonic_us);
         }
     }
 
@@ -94,35 +131,79 @@ impl<S: Store> Replica<S> {
     /// Sends the subtree's votes that are due, and returns when the next ones are.
     pub(crate) fn send_subtree_votes(&mut self) -> Option<u64> {
         let now_us = self.now.monotonic_us;
-        for (statement, voters) in self.collector.take_due_votes(self.compute_tally_floor(), now_us) {
-            let recipients = self.list_hubs_and_leader(self.epoch.find_leader(statement.view));
-            if statement.kind == StatementKind::Prepare {
-                recipients.iter().for_each(|bank| self.packets.schedule_packet(*bank, now_us));
-            }
-            self.send_aggregate(statement, &voters, recipients);
+        for (statement, parts) in self.collector.take_due_votes(self.compute_tally_floor(), now_us) {
+            let Some(votes) = self.combine_valid_votes(&statement, parts) else { continue };
+            let recipients = match self.overlay.get_parent() {
+                Some(parent) => vec![parent],
+                None => {
+                    let banks = self.list_hubs_and_leader(self.epoch.find_leader(statement.view));
+                    banks.iter().for_each(|bank| self.packets.schedule_packet(*bank, now_us));
+                    banks
+                }
+            };
+            self.count_event("sent_aggregates");
+            self.send_message(recipients, Message::Aggregate(Box::new(Aggregate { statement, votes })));
         }
         self.collector.find_deadline_us()
     }
 
-    /// An aggregate may name only its sender's subtree, so a false one cannot shut out another hub's.
+    /// Leaves out the invalid `parts` and bans their senders, because the recipients would blame this node.
+    fn combine_valid_votes(&mut self, statement: &Statement, mut parts: VoteParts) -> Option<MultiSignature> {
+        while !parts.is_empty() {
+            let votes = Vec::from_iter(parts.iter().map(|(_, votes)| votes));
+            match self.epoch.membership.combine_multisignatures(&statement.compute_digest(), &votes) {
+                Ok(votes) => return Some(votes),
+                Err(indexes) if indexes.is_empty() => break,
+                Err(indexes) => {
+                    let senders = Vec::from_iter(indexes.into_iter().map(|index| parts[index].0));
+                    parts.retain(|(sender, _)| !senders.contains(sender));
+                    self.ban_voters(senders, "invalid vote");
+                }
+            }
+        }
+        None
+    }
+
+    /// An aggregate counts only from a hub or a child, and may name only its sender's subtree. So a false one cannot
+    /// shut out another's.
     pub(crate) fn handle_subtree_votes(
         &mut self,
         sender: BankId,
         aggregate: &Aggregate,
     ) -> Fallible<Disposition> {
         let (&Aggregate { statement, ref votes }, table) = (aggregate, self.overlay.get_table());
-        let Some(hub) = self.epoch.membership.find_index(sender) else { return Ok(Disposition::Done) };
-        if statement.kind == StatementKind::Proposal
-            || !votes.signers.iter().all(|voter| table.is_in_subtree(hub.into(), voter.into()))
-            || !self.is_new_certificate(statement.kind, statement.get_rank())
-        {
+        let Some(root) = self.epoch.membership.find_index(sender) else { return Ok(Disposition::Done) };
+        if statement.kind == StatementKind::Proposal || statement.get_rank() < self.compute_tally_floor() {
             return Ok(Disposition::Done);
         }
-        if !self.holds_block_of(&statement) {
-            return Ok(Disposition::Deferred);
+        let (key, is_child) = ((statement.height, statement.block_hash), self.collector.has_sender(root));
+        let is_new = self.is_new_certificate(statement.kind, statement.get_rank());
+        // The table that gives `sender` these voters may still be on its way.
+        let retry = if is_new { Disposition::Deferred } else { Disposition::Done };
+        if !(is_child || table.is_hub(root.into()))
+            || !votes.signers.iter().all(|voter| table.is_in_subtree(root.into(), voter.into()))
+        {
+            return Ok(retry);
         }
-        if self.epoch.tally.record_aggregate(&self.epoch.membership, hub, statement, votes) {
-            self.certify_block((statement.height, statement.block_hash), statement.kind)?;
+        let is_held = self.holds_block_of(&statement);
+        if !is_held && self.answer_conflicting_vote(sender, &statement) {
+            return Ok(Disposition::Done);
+        }
+        if is_child {
+            self.collector.record_votes(root, &statement, votes.clone(), is_held, self.now.monotonic_us);
+        }
+        if !is_held
+            && is_new
+            && statement.kind == StatementKind::Prepare
+            && self.is_pullable(statement.get_rank())
+        {
+            self.pulls.record_vote(key, sender, self.now.monotonic_us);
+        }
+        if !is_held || !is_new {
+            return Ok(retry);
+        }
+        if self.epoch.tally.record_aggregate(&self.epoch.membership, root, statement, votes) {
+            self.certify_block(key, statement.kind)?;
         }
         Ok(Disposition::Done)
     }

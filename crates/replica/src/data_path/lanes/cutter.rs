@@ -1,9 +1,11 @@
 //! The leader's choice of ranges: what a quorum has acknowledged, and a little more of a prompt lane.
 
+use std::collections::BTreeMap;
+
 use meridel_types::Hash;
 
 use super::{
-    Lanes, Quorums, RangeContent, VoterMap,
+    Lanes, RangeContent, VoterMap,
     lane::{Lane, compute_checksum},
 };
 use crate::{
@@ -39,7 +41,8 @@ struct Holder {
 #[derive(Clone, Debug, Default)]
 struct LaneState {
     generation: u32,
-    holders: Vec<Holder>,
+    /// The voters that have acknowledged the lane, ascending.
+    holders: Vec<(usize, Holder)>,
     prompt_from_us: u64,
     /// When its last range was proposed, and that range's length. A large batch uses up the credit for some time.
     last_range: (u64, u64),
@@ -56,10 +59,9 @@ pub(crate) struct CutLimits {
     pub view_started_us: u64,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Cutter {
-    quorums: Quorums,
-    states: Vec<LaneState>,
+    states: BTreeMap<LaneId, LaneState>,
     /// The lane that goes first in the next block.
     first_index: usize,
 }
@@ -73,9 +75,9 @@ impl LaneState {
         now_us: u64,
     ) -> u64 {
         if std::mem::replace(&mut self.generation, lane.get_generation()) != lane.get_generation() {
-            self.holders.iter_mut().for_each(|holder| (holder.start, holder.end) = (0, 0));
+            self.holders.iter_mut().for_each(|(_, holder)| (holder.start, holder.end) = (0, 0));
         }
-        for holder in &mut self.holders {
+        for (_, holder) in &mut self.holders {
             for unchecked in &mut holder.unchecked {
                 if let Some((range, salt)) =
                     unchecked.take_if(|(range, _)| range.get_end() <= lane.get_verified_end())
@@ -87,7 +89,7 @@ impl LaneState {
                 }
             }
         }
-        let others = self.holders.iter().enumerate().filter(|(voter, _)| is_counted(*voter));
+        let others = self.holders.iter().filter(|(voter, _)| is_counted(*voter));
         let ends = others
             .filter(|(_, holder)| {
                 holder.start <= lane.get_ordered_end()
@@ -99,28 +101,33 @@ impl LaneState {
 }
 
 impl Cutter {
-    pub fn new(lanes: &Lanes) -> Self {
-        let state =
-            LaneState { holders: vec![Holder::default(); lanes.quorums.voter_count], ..LaneState::default() };
-        Self { quorums: lanes.quorums, states: vec![state; lanes.lanes.len()], first_index: 0 }
+    pub fn enter_next_epoch(&mut self, voter_map: &VoterMap) {
+        let indexes = voter_map.invert_indexes();
+        let translate_state = |(id, mut state): (LaneId, LaneState)| {
+            state.holders.retain_mut(|(voter, _)| indexes.get(voter).map(|index| *voter = *index).is_some());
+            state.holders.sort_unstable_by_key(|(voter, _)| *voter);
+            Some((LaneId::new(*indexes.get(&id.owner.into())?, id.class), state))
+        };
+        let states = std::mem::take(&mut self.states).into_iter().filter_map(translate_state).collect();
+        *self = Self { states, first_index: 0 };
     }
 
-    pub fn enter_next_epoch(&mut self, quorums: Quorums, voter_map: &VoterMap) {
-        let new_state =
-            LaneState { holders: vec![Holder::default(); self.quorums.voter_count], ..LaneState::default() };
-        let mut states =
-            voter_map.translate_values(std::mem::take(&mut self.states), 2, || new_state.clone());
-        for state in &mut states {
-            state.holders =
-                voter_map.translate_values(std::mem::take(&mut state.holders), 1, Holder::default);
-        }
-        *self = Self { quorums, states, first_index: 0 };
+    /// Runs after the hubs have changed.
+    pub fn set_lanes(&mut self, lanes: &Lanes) {
+        self.states.retain(|id, _| lanes.lanes.get(*id).is_some());
+        lanes.lanes.iter().for_each(|(id, _)| _ = self.states.entry(id).or_default());
+        self.first_index = self.first_index.min(self.states.len());
     }
 
     pub fn record_acknowledgments(&mut self, voter: usize, acknowledgments: &Acknowledgments, now_us: u64) {
         for range in acknowledgments.ranges.iter().take(self.states.len()) {
-            if let Some(state) = self.states.get_mut(range.lane.get_index()) {
-                let holder = &mut state.holders[voter];
+            if let Some(LaneState { holders, .. }) = self.states.get_mut(&range.lane) {
+                let index =
+                    holders.binary_search_by_key(&voter, |(voter, _)| *voter).unwrap_or_else(|index| {
+                        holders.insert(index, (voter, Holder::default()));
+                        index
+                    });
+                let holder = &mut holders[index].1;
                 if range.start > holder.end || range.get_end() < holder.end {
                     (holder.start, holder.end) = (0, 0);
                 }
@@ -134,7 +141,7 @@ impl Cutter {
 
     /// Runs for a range that more than f voters have pulled from this node, once for each further voter.
     pub fn penalize_owner(&mut self, range: &LaneRange, now_us: u64) {
-        if let Some(state) = self.states.get_mut(range.lane.get_index()) {
+        if let Some(state) = self.states.get_mut(&range.lane) {
             let byte_count = range.length.min(MIN_OPTIMISTIC_BYTES);
             state.prompt_from_us = state.prompt_from_us.max(now_us) + PENALTY_US_PER_PULLED_BYTE * byte_count;
         }
@@ -143,7 +150,7 @@ impl Cutter {
     /// The next block names only the acknowledged bytes of `owners`.
     pub fn suspend_optimism(&mut self, owners: &[usize], now_us: u64) {
         for &owner in owners {
-            if let Some(state) = self.states.get_mut(LaneId::new(owner, SizeClass::Small).get_index()) {
+            if let Some(state) = self.states.get_mut(&LaneId::new(owner, SizeClass::Small)) {
                 state.prompt_from_us = state.prompt_from_us.max(now_us + 1);
             }
         }
@@ -151,26 +158,25 @@ impl Cutter {
 
     /// The pause follows the current `limits`, which an outage distorts until further blocks correct them. It ends
     /// once no lane has had a range for a view timeout, since it then protects none.
-    fn is_lane_paused(&self, index: usize, limits: &CutLimits, timing: &Timing) -> bool {
-        let (proposed_us, byte_count) = self.states[index].last_range;
+    fn is_lane_paused(&self, id: LaneId, limits: &CutLimits, timing: &Timing) -> bool {
+        let (proposed_us, byte_count) = self.states[&id].last_range;
         timing.now_us < proposed_us + compute_metering_us(byte_count, limits.credit_bytes, limits.prepare_us)
-            && self.states.iter().any(|state| timing.now_us < state.last_range.0 + timing.timeout_us)
+            && self.states.values().any(|state| timing.now_us < state.last_range.0 + timing.timeout_us)
     }
 
     /// Returns the end up to which a lane's batches may be proposed.
     fn compute_proposable_end(
         &mut self,
         lanes: &Lanes,
-        index: usize,
+        id: LaneId,
         limits: &CutLimits,
         timing: &Timing,
     ) -> u64 {
-        let (lane, state) = (&lanes.lanes[index], &mut self.states[index]);
+        let (lane, state) = (&lanes.lanes[id], self.states.entry(id).or_default());
         // With trees, a majority of the hubs acknowledges a small lane.
-        let hub_count =
-            self.quorums.hub_count.filter(|_| LaneId::from_index(index).class == SizeClass::Small);
+        let hub_count = lanes.quorums.hub_count.filter(|_| id.class == SizeClass::Small);
         let is_holder = |voter| hub_count.is_none() || lanes.table.is_hub(voter);
-        let count = hub_count.map_or(self.quorums.quorum, |count| count / 2 + 1)
+        let count = hub_count.map_or(lanes.quorums.quorum, |count| count / 2 + 1)
             - usize::from(is_holder(lanes.own_index));
         let quorum_end = match count {
             0 => lane.get_verified_end(),
@@ -188,7 +194,7 @@ impl Cutter {
         {
             state.prompt_from_us = state.prompt_from_us.max(timing.now_us + LATE_PENALTY_US);
         }
-        match LaneId::from_index(index).class {
+        match id.class {
             SizeClass::Small if timing.now_us >= state.prompt_from_us => {
                 // A credit at its least shows full links, on which a pull only adds a copy.
                 let hub_bytes = hub_count.map_or(0, |_| OPTIMISTIC_HUB_BYTES);
@@ -198,7 +204,7 @@ impl Cutter {
                         .max(hub_bytes)
                         .min(limits.credit_bytes.saturating_sub(super::MIN_CREDIT_BYTES))
             }
-            SizeClass::Large if self.is_lane_paused(index, limits, timing) => 0,
+            SizeClass::Large if self.is_lane_paused(id, limits, timing) => 0,
             _ => quorum_end,
         }
     }
@@ -213,29 +219,27 @@ impl Cutter {
         timing: &Timing,
     ) -> Vec<RangeContent> {
         let unprepared_limit = UNPREPARED_CREDIT_COUNT * limits.credit_bytes;
-        let mut budgets = vec![unprepared_limit; self.states.len()];
+        let lane_count = lanes.lanes.get_count();
+        let mut budgets = vec![unprepared_limit; lane_count];
         for range in unprepared {
-            budgets
-                .get_mut(range.lane.get_index())
-                .into_iter()
-                .for_each(|bytes| *bytes = bytes.saturating_sub(range.length));
+            if let Some(index) = lanes.lanes.find_index(range.lane) {
+                budgets[index] = budgets[index].saturating_sub(range.length);
+            }
         }
-        let mut candidates = Vec::new();
-        for index in (self.first_index..self.states.len()).chain(0..self.first_index) {
-            let lane = &lanes.lanes[index];
+        let (mut candidates, indexed) = (Vec::new(), lanes.lanes.iter().enumerate());
+        for (index, (id, lane)) in indexed.cycle().skip(self.first_index).take(lane_count) {
             if let Some(first) =
                 lane.list_records(lane.get_ordered_end()).next().filter(|_| budgets[index] > 0)
             {
-                let end = self.compute_proposable_end(lanes, index, limits, timing);
-                candidates.extend((first.end <= end).then_some((index, end)));
+                let end = self.compute_proposable_end(lanes, id, limits, timing);
+                candidates.extend((first.end <= end).then_some((index, id, lane, end)));
             }
         }
         // Short ranges leave their part of the block to the lanes that follow.
         let (mut contents, mut free_bytes) = (Vec::new(), limits.block_bytes.max(1));
-        for (&(index, end), remaining_count) in
+        for (&(index, id, lane, end), remaining_count) in
             std::iter::zip(&candidates, (1..=candidates.len() as u64).rev())
         {
-            let (lane, id) = (&lanes.lanes[index], LaneId::from_index(index));
             let start =
                 lane.list_records(lane.get_ordered_end()).next().map_or(0, |record| record.get_start());
             let max_start = start + budgets[index].min(free_bytes.div_ceil(remaining_count));
@@ -251,17 +255,13 @@ impl Cutter {
                 checksum: compute_checksum(&last.hash, &salt.0),
             };
             free_bytes = free_bytes.saturating_sub(range.length);
-            self.states[index].last_range = (timing.now_us, range.length);
+            self.states.entry(id).or_default().last_range = (timing.now_us, range.length);
             let batches = records.into_iter().map(|record| record.batch.clone()).collect();
             contents.push(RangeContent { range, batches, is_held: true });
         }
-        if let Some(last) = contents.last() {
-            let next = if contents.len() < candidates.len() {
-                last.range.lane.get_index()
-            } else {
-                self.first_index
-            };
-            self.first_index = (next + 1) % self.states.len();
+        if let Some(last) = contents.len().checked_sub(1) {
+            let next = if contents.len() < candidates.len() { candidates[last].0 } else { self.first_index };
+            self.first_index = (next + 1) % lane_count;
         }
         contents
     }

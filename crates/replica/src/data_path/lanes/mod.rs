@@ -8,6 +8,7 @@ mod cutter;
 mod forwarding;
 mod hubs;
 mod lane;
+mod lane_set;
 mod parking;
 mod referenced;
 mod references;
@@ -24,6 +25,7 @@ pub(crate) use cutter::{CutLimits, Cutter, compute_metering_us};
 pub(crate) use forwarding::{Content, Demand, ForgedChunks, Forwarding, Sources};
 use lane::{Lane, Record};
 pub use lane::{compute_checksum, extend_hash};
+use lane_set::LaneSet;
 use meridel_ledger::{Ledger, Unorderable, Wait};
 use meridel_types::{BatchKey, Hash, Membership, SignedBatch};
 use parking::Parking;
@@ -80,6 +82,11 @@ impl Quorums {
         self.hub_count.unwrap_or(self.voter_count)
     }
 
+    /// Returns how many faulty owners the lanes bear at full speed. With trees there can be more, until swaps.
+    pub fn count_faulty_owners(&self) -> usize {
+        self.hub_count.map_or(self.fault_bound, |count| count.saturating_sub(1) / 3)
+    }
+
     /// Returns the largest credit, which is also the largest send window, if the load needs `total_bytes` in all lanes.
     pub fn compute_max_credit_bytes(&self, total_bytes: u64) -> u64 {
         let [idle_bytes, loaded_bytes] = [*MAX_TOTAL_BYTES.start(), total_bytes.min(*MAX_TOTAL_BYTES.end())]
@@ -94,15 +101,7 @@ fn get_max_batch_bytes(class: SizeClass) -> usize {
 
 impl LaneId {
     pub(crate) fn new(owner: usize, class: SizeClass) -> Self {
-        Self { owner: owner as u8, class }
-    }
-
-    fn get_index(self) -> usize {
-        2 * usize::from(self.owner) + self.class as usize
-    }
-
-    fn from_index(index: usize) -> Self {
-        Self::new(index / 2, SizeClass::ALL[index % 2])
+        Self { owner: owner as u16, class }
     }
 }
 
@@ -126,11 +125,13 @@ pub(crate) struct Lanes {
     table: OverlayTable,
     /// With trees, the current and the next leader, which get small lanes although they may be no hubs.
     leaders: [Option<usize>; 2],
+    /// The hubs and `leaders`, ascending.
+    small_holders: Vec<usize>,
     max_credit_bytes: u64,
-    /// Empty if the epoch has no lanes, or this node is no voter in it.
-    lanes: Vec<Lane>,
-    /// By index, the restarted lanes that had unused bytes, and when they were replaced.
-    replaced: BTreeMap<usize, (Lane, u64)>,
+    /// Those of the hubs and of this node. Empty if the epoch has no lanes, or this node is no voter in it.
+    lanes: LaneSet,
+    /// The restarted lanes that had unused bytes, and those of former hubs, each with the time of its replacement.
+    replaced: BTreeMap<LaneId, (Lane, u64)>,
     own_index: usize,
     senders: Vec<Sender>,
     are_acknowledgments_new: bool,
@@ -144,8 +145,13 @@ pub(crate) struct Lanes {
 
 impl Lanes {
     /// `seed` must be secret and fresh. Without `own_index` there are no lanes.
-    pub fn new(epoch: u64, quorums: Quorums, own_index: Option<usize>, seed: Hash) -> Self {
-        let lane_count = own_index.map_or(0, |_| 2 * quorums.voter_count);
+    pub fn new(
+        epoch: u64,
+        quorums: Quorums,
+        table: OverlayTable,
+        own_index: Option<usize>,
+        seed: Hash,
+    ) -> Self {
         // A change of the data path replaces the lanes within an epoch, while their verification jobs may still run.
         let generation = u32::from_le_bytes(std::array::from_fn(|index| seed.0[20 + index]));
         let mut lanes = Self {
@@ -153,28 +159,32 @@ impl Lanes {
             epoch,
             generation,
             quorums,
-            table: OverlayTable::default(),
+            table,
             leaders: [None; 2],
+            small_holders: Vec::new(),
             max_credit_bytes: quorums.compute_max_credit_bytes(0),
-            lanes: Vec::new(),
+            lanes: LaneSet::default(),
             replaced: BTreeMap::new(),
             own_index: own_index.unwrap_or(0),
             senders: Vec::new(),
             are_acknowledgments_new: false,
             parking: Parking::default(),
-            reported: (None, vec![0; lane_count]),
+            reported: (None, Vec::new()),
             next_report_us: 0,
             next_reminder_us: 0,
             salt: std::array::from_fn(|index| seed.0[index]),
         };
-        lanes.lanes = (0..lane_count).map(|_| lanes.build_lane(0, Hash::ZERO)).collect();
+        if own_index.is_some() {
+            lanes.arrange_lanes(BTreeMap::new(), 0);
+        }
         // Positions of an earlier start of this node are unlikely to be taken for these.
         let start = 1 + u64::from(u32::from_le_bytes(std::array::from_fn(|index| seed.0[16 + index])));
         for class in SizeClass::ALL.into_iter().filter(|_| own_index.is_some()) {
             let lane = lanes.build_lane(start, Hash::ZERO);
-            lanes.lanes[LaneId::new(lanes.own_index, class).get_index()] = lane;
+            lanes.lanes[LaneId::new(lanes.own_index, class)] = lane;
             lanes.senders.push(Sender::new(class, start, lanes.own_index, quorums));
         }
+        lanes.assign_roles();
         lanes
     }
 
@@ -184,17 +194,23 @@ impl Lanes {
     }
 
     /// Keeps the lanes of the remaining voters, with their running jobs, for the next epoch.
-    pub fn enter_next_epoch(&mut self, quorums: Quorums, own_index: usize, voter_map: &VoterMap) {
-        let lanes = std::mem::take(&mut self.lanes);
-        self.lanes = voter_map.translate_values(lanes, 2, || self.build_lane(0, Hash::ZERO));
+    pub fn enter_next_epoch(
+        &mut self,
+        quorums: Quorums,
+        table: OverlayTable,
+        own_index: usize,
+        voter_map: &VoterMap,
+    ) {
+        let lanes = std::mem::take(&mut self.lanes).into_lanes();
+        let lanes = lanes.filter_map(|(id, lane)| Some((voter_map.translate_lane(id)?, lane))).collect();
         self.senders.iter_mut().for_each(|sender| sender.translate_voters(own_index, voter_map));
-        (self.replaced, self.parking) = Default::default();
-        self.reported = (None, vec![0; self.lanes.len()]);
-        (self.epoch, self.quorums, self.own_index) = (self.epoch + 1, quorums, own_index);
+        (self.replaced, self.parking, self.leaders) = Default::default();
+        (self.epoch, self.quorums, self.table, self.own_index) = (self.epoch + 1, quorums, table, own_index);
+        self.arrange_lanes(lanes, 0);
     }
 
     pub fn is_active(&self) -> bool {
-        !self.lanes.is_empty()
+        !self.senders.is_empty()
     }
 
     pub fn set_limits(&mut self, limits: &LoadLimits) {
@@ -207,25 +223,23 @@ impl Lanes {
     }
 
     fn get_own_lane(&self, class: SizeClass) -> &Lane {
-        &self.lanes[LaneId::new(self.own_index, class).get_index()]
+        &self.lanes[LaneId::new(self.own_index, class)]
     }
 
     fn list_own_lanes(&self) -> impl Iterator<Item = (&Sender, &Lane)> {
-        std::iter::zip(&self.senders, self.lanes.iter().skip(2 * self.own_index))
+        std::iter::zip(&self.senders, self.lanes.list_owned(self.own_index))
     }
 
     fn list_own_lanes_mut(&mut self) -> impl Iterator<Item = (&mut Sender, &mut Lane)> {
-        std::iter::zip(&mut self.senders, self.lanes.iter_mut().skip(2 * self.own_index))
+        std::iter::zip(&mut self.senders, self.lanes.list_owned_mut(self.own_index))
     }
 
     pub fn count_unresolved_bytes(&self, lane: LaneId) -> u64 {
-        self.lanes.get(lane.get_index()).map_or(0, |lane| lane.get_received_end() - lane.get_resolved_end())
+        self.lanes.get(lane).map_or(0, |lane| lane.get_received_end() - lane.get_resolved_end())
     }
 
     pub fn has_unused_batch(&self, id: LaneId) -> bool {
-        self.lanes
-            .get(id.get_index())
-            .is_some_and(|lane| lane.has_unused_batch(get_max_batch_bytes(id.class)))
+        self.lanes.get(id).is_some_and(|lane| lane.has_unused_batch(get_max_batch_bytes(id.class)))
     }
 
     /// Returns true if a lane seems to carry the large `batch`. An owner can feign that.
@@ -233,11 +247,7 @@ impl Lanes {
         let mut prefix = [0; COMPARED_PREFIX_BYTES];
         // The write fails once `prefix` is full.
         _ = borsh::to_writer(&mut prefix[..], batch);
-        self.lanes
-            .iter()
-            .skip(SizeClass::Large as usize)
-            .step_by(2)
-            .any(|lane| lane.carries_batch(batch, &prefix))
+        self.lanes.iter().any(|(id, lane)| id.class == SizeClass::Large && lane.carries_batch(batch, &prefix))
     }
 
     pub fn has_own_work(&self) -> bool {
@@ -245,24 +255,24 @@ impl Lanes {
     }
 
     pub fn has_unordered_batches(&self) -> bool {
-        self.lanes.iter().any(|lane| lane.get_ordered_end() < lane.get_verified_end())
+        self.lanes.iter().any(|(_, lane)| lane.get_ordered_end() < lane.get_verified_end())
     }
 
-    /// Returns the new bytes, and those that the owner has abandoned unused.
+    /// Returns the new bytes, and those that the owner has abandoned unused. Only a hub's data is taken.
     pub fn receive_data(&mut self, owner: usize, data: &LaneData, now_us: u64) -> (usize, u64) {
-        let (index, mut abandoned_bytes) = (LaneId::new(owner, data.class).get_index(), 0);
+        let (id, mut abandoned_bytes) = (LaneId::new(owner, data.class), 0);
         let max_bytes = 2 * self.compute_max_unresolved_bytes(data.class);
-        let Some(lane) = self.lanes.get_mut(index).filter(|_| data.start < MAX_POSITION) else {
+        let Some(lane) = self.lanes.get_mut(id).filter(|_| data.start < MAX_POSITION) else {
             return (0, 0);
         };
         if let Some(prefix_hash) = data.prefix_hash.filter(|hash| lane.find_hash(data.start) != Some(*hash)) {
             abandoned_bytes = lane.count_unused_bytes() + lane.references.count_waiting_bytes();
-            if abandoned_bytes > 0 && self.replaced.contains_key(&index) {
+            if abandoned_bytes > 0 && self.replaced.contains_key(&id) {
                 return (0, 0);
             }
             self.generation = self.generation.wrapping_add(1);
             let previous = std::mem::replace(lane, Lane::new(data.start, prefix_hash, self.generation));
-            self.replaced.extend((abandoned_bytes > 0).then_some((index, (previous, now_us))));
+            self.replaced.extend((abandoned_bytes > 0).then_some((id, (previous, now_us))));
         }
         (lane.receive_data(data, max_bytes), abandoned_bytes)
     }
@@ -274,16 +284,12 @@ impl Lanes {
     }
 
     pub fn has_unverified_batches(&self) -> bool {
-        let mut lanes = self.lanes.iter().enumerate();
-        lanes.any(|(index, lane)| {
-            lane.measure_unverified(1, get_max_batch_bytes(LaneId::from_index(index).class)) > 0
-        })
+        self.lanes.iter().any(|(id, lane)| lane.measure_unverified(1, get_max_batch_bytes(id.class)) > 0)
     }
 
     pub fn take_jobs(&mut self, ledger: &Ledger) -> Vec<VerificationJob> {
         let (mut jobs, mut byte_count) = (Vec::<VerificationJob>::new(), TARGET_JOB_BYTES);
-        for (index, lane) in self.lanes.iter_mut().enumerate() {
-            let id = LaneId::from_index(index);
+        for (id, lane) in self.lanes.iter_mut() {
             let Some(bytes) = lane.take_unverified(4 * TARGET_JOB_BYTES, get_max_batch_bytes(id.class))
             else {
                 continue;
@@ -309,9 +315,11 @@ impl Lanes {
         for Slice { generation, content, .. } in
             result.slices.into_iter().filter(|_| result.epoch >= self.first_epoch)
         {
-            if let Some(index) = self.lanes.iter().position(|lane| lane.get_generation() == generation) {
-                let dropped_bytes = self.lanes[index].finish_verification(content, now_us);
-                rejections.extend((dropped_bytes > 0).then_some((index / 2, dropped_bytes)));
+            if let Some((id, lane)) =
+                self.lanes.iter_mut().find(|(_, lane)| lane.get_generation() == generation)
+            {
+                let dropped_bytes = lane.finish_verification(content, now_us);
+                rejections.extend((dropped_bytes > 0).then_some((id.owner.into(), dropped_bytes)));
             }
         }
         rejections
@@ -328,7 +336,9 @@ impl Lanes {
             sender.set_paused(voter, status.lanes.is_none());
             if let Some(lane_status) = status.lanes.map(|lanes| lanes[class as usize]) {
                 sender.record_status(voter, &lane_status, echo_us, now_us);
-                self.lanes[LaneId::new(voter, class).get_index()].raise_resolved_end(lane_status.floor);
+                if let Some(lane) = self.lanes.get_mut(LaneId::new(voter, class)) {
+                    lane.raise_resolved_end(lane_status.floor);
+                }
             }
         }
         self.are_acknowledgments_new = true;
@@ -336,11 +346,11 @@ impl Lanes {
 
     /// Returns the part of a status for `voter` that is not about handoffs.
     pub fn build_status(&self, voter: usize, class: SizeClass) -> LaneStatus {
-        let (own, lane) = (self.get_own_lane(class), &self.lanes[LaneId::new(voter, class).get_index()]);
+        let (own, lane) = (self.get_own_lane(class), self.lanes.get(LaneId::new(voter, class)));
         LaneStatus {
             floor: own.get_resolved_end(),
-            received_end: lane.get_received_end(),
-            resolved_end: lane.get_resolved_end(),
+            received_end: lane.map_or(0, Lane::get_received_end),
+            resolved_end: lane.map_or(0, Lane::get_resolved_end),
             ..LaneStatus::default()
         }
     }
@@ -408,8 +418,10 @@ impl Lanes {
 
     /// Returns the voters that have not been sent all that they may get now.
     pub fn list_waiting_voters(&self) -> impl Iterator<Item = usize> {
-        let voter_count = if self.has_own_work() { self.quorums.voter_count } else { 0 };
-        (0..voter_count).filter(|voter| {
+        let has_large_work = self.count_own_bytes(SizeClass::Large) > 0;
+        let voter_count = if has_large_work { self.quorums.voter_count } else { 0 };
+        let holders = if !has_large_work && self.has_own_work() { &self.small_holders[..] } else { &[] };
+        (0..voter_count).chain(holders.iter().copied()).filter(|voter| {
             self.list_own_lanes().any(|(sender, lane)| sender.find_sendable(*voter, lane).is_some())
         })
     }
@@ -461,16 +473,11 @@ impl Lanes {
             self.next_report_us = now_us + REPEAT_INTERVAL_US;
         }
         let mut ranges = Vec::new();
-        for (index, (lane, reported_end)) in std::iter::zip(&self.lanes, &mut self.reported.1).enumerate() {
+        for ((id, lane), reported_end) in std::iter::zip(self.lanes.iter(), &mut self.reported.1) {
             let (start, end) = (lane.get_start(), lane.get_verified_end());
             if std::mem::replace(reported_end, end) != end && end > lane.get_resolved_end() {
                 let checksum = compute_checksum(&lane.get_verified_hash(), &self.salt);
-                ranges.push(LaneRange {
-                    lane: LaneId::from_index(index),
-                    start,
-                    length: end - start,
-                    checksum,
-                });
+                ranges.push(LaneRange { lane: id, start, length: end - start, checksum });
             }
         }
         (!ranges.is_empty()).then_some(Acknowledgments { epoch: self.epoch, salt: self.salt, ranges })
@@ -478,12 +485,11 @@ impl Lanes {
 
     /// Returns the records of a range, if this node holds the version that the leader has.
     fn find_records(&self, range: &LaneRange, salt: &Hash) -> Option<impl Iterator<Item = &Record>> {
-        let (index, start, end) = (range.lane.get_index(), range.start, range.get_end());
+        let (id, start, end) = (range.lane, range.start, range.get_end());
         let is_named = |hash: &Hash| compute_checksum(hash, &salt.0) == range.checksum;
         let parked = self.parking.find_record((range.lane, end));
         let parked = parked.filter(|record| record.get_start() == start && is_named(&record.hash));
-        let mut versions =
-            self.lanes.get(index).into_iter().chain(self.replaced.get(&index).map(|(lane, _)| lane));
+        let mut versions = self.lanes.get(id).into_iter().chain(self.replaced.get(&id).map(|(lane, _)| lane));
         let lane = versions.find(|lane| {
             parked.is_none()
                 && lane.find_hash(end).as_ref().is_some_and(is_named)
@@ -506,7 +512,7 @@ impl Lanes {
 
     /// Returns true if the end of `range` has arrived, and only waits for its verification.
     pub fn is_verifying(&self, range: &LaneRange) -> bool {
-        let lane = self.lanes.get(range.lane.get_index());
+        let lane = self.lanes.get(range.lane);
         lane.is_some_and(|lane| {
             (lane.get_verified_end() + 1..=lane.get_received_end()).contains(&range.get_end())
         })
@@ -539,7 +545,7 @@ impl Lanes {
     pub fn record_cut(&mut self, ranges: &[LaneRange]) {
         for range in ranges {
             self.lanes
-                .get_mut(range.lane.get_index())
+                .get_mut(range.lane)
                 .into_iter()
                 .for_each(|lane| lane.references.record_named(range.get_end()));
         }
@@ -570,7 +576,7 @@ impl Lanes {
             self.parking.remove_record((range.lane, range.get_end()));
             let max_bytes = self.compute_max_unresolved_bytes(range.lane.class);
             self.lanes
-                .get_mut(range.lane.get_index())
+                .get_mut(range.lane)
                 .into_iter()
                 .for_each(|lane| lane.record_used(range.get_end(), max_bytes));
         }
@@ -583,7 +589,7 @@ impl Lanes {
     pub fn record_ordered(&mut self, ranges: &[LaneRange]) {
         for range in ranges {
             self.lanes
-                .get_mut(range.lane.get_index())
+                .get_mut(range.lane)
                 .into_iter()
                 .for_each(|lane| lane.record_ordered(range.start, range.get_end()));
         }
@@ -592,7 +598,7 @@ impl Lanes {
     pub fn record_committed(&mut self, ranges: &[LaneRange]) {
         for range in ranges {
             self.lanes
-                .get_mut(range.lane.get_index())
+                .get_mut(range.lane)
                 .into_iter()
                 .for_each(|lane| lane.record_committed(range.start, range.get_end()));
         }
@@ -600,23 +606,24 @@ impl Lanes {
 
     /// Runs after a commit whose cut this node has not used. Any held batch may have been in it.
     pub fn record_unknown_commit(&mut self) {
-        self.lanes.iter_mut().for_each(|lane| lane.record_used(lane.get_received_end(), 0));
+        self.lanes.iter_mut().for_each(|(_, lane)| lane.record_used(lane.get_received_end(), 0));
     }
 
     /// Runs after a catch-up has skipped blocks. Keeps what `later_ranges` name, and what later cuts may name.
     pub fn record_skipped_blocks<'a>(&mut self, later_ranges: impl Iterator<Item = &'a LaneRange>) {
-        let mut kept_starts = Vec::from_iter(self.lanes.iter().map(Lane::get_resolved_end));
+        let mut kept_starts = Vec::from_iter(self.lanes.iter().map(|(_, lane)| lane.get_resolved_end()));
         for range in later_ranges {
-            if let Some(start) = kept_starts.get_mut(range.lane.get_index()) {
-                *start = range.start.min(*start);
+            if let Some(index) = self.lanes.find_index(range.lane) {
+                kept_starts[index] = range.start.min(kept_starts[index]);
             }
         }
-        std::iter::zip(&mut self.lanes, kept_starts).for_each(|(lane, start)| lane.record_skip(start));
+        std::iter::zip(self.lanes.iter_mut(), kept_starts)
+            .for_each(|((_, lane), start)| lane.record_skip(start));
     }
 
     /// Ordered ends fall back to the committed ones. The caller then records the new branch.
     pub fn rewind_ordered_ends(&mut self) {
-        self.lanes.iter_mut().for_each(Lane::rewind_ordered_end);
+        self.lanes.iter_mut().for_each(|(_, lane)| lane.rewind_ordered_end());
     }
 
     pub fn restart_timers(&mut self) {

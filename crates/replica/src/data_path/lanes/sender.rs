@@ -114,7 +114,7 @@ impl Sender {
     }
 
     pub fn translate_voters(&mut self, own_index: usize, voter_map: &VoterMap) {
-        self.cursors = voter_map.translate_values(std::mem::take(&mut self.cursors), 1, Cursor::default);
+        self.cursors = voter_map.translate_values(std::mem::take(&mut self.cursors));
         self.cursors.iter_mut().for_each(|cursor| cursor.next_rewind_us = 0);
         self.own_index = own_index;
     }

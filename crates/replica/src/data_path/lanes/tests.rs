@@ -16,7 +16,7 @@ const LIMITS: CutLimits = CutLimits {
 };
 
 fn build_lanes(own_index: usize) -> Lanes {
-    Lanes::new(0, QUORUMS, Some(own_index), Hash([own_index as u8 + 1; 32]))
+    Lanes::new(0, QUORUMS, Default::default(), Some(own_index), Hash([own_index as u8 + 1; 32]))
 }
 
 /// Returns a batch with `transfer_count` transfers for each character.
@@ -60,7 +60,7 @@ fn build_receiver(own_index: usize, batches: &[SignedBatch]) -> Lanes {
 }
 
 fn get_lane(lanes: &Lanes, class: SizeClass) -> &Lane {
-    &lanes.lanes[LaneId::new(OWNER, class).get_index()]
+    &lanes.lanes[LaneId::new(OWNER, class)]
 }
 
 fn join_held_ids(lanes: &Lanes) -> String {
@@ -118,9 +118,9 @@ fn extreme_positions_change_nothing() {
             receive_data(&mut lanes, &LaneData { start, ..build_data(&build_batches("b", 1)) }),
             (0, 0)
         );
-        for owner in [0, u8::MAX] {
+        for owner in [0, u16::MAX] {
             let range = LaneRange {
-                lane: LaneId { owner, class: SizeClass::Small },
+                lane: LaneId::new(owner.into(), SizeClass::Small),
                 start,
                 length: start,
                 checksum: 0,
@@ -157,7 +157,7 @@ fn the_result_of_a_job_counts_only_for_the_lane_that_it_was_taken_from() {
     let restart_lane: fn(&mut Lanes) =
         |lanes| _ = receive_data(lanes, &LaneData { start: 9, ..build_data(&build_batches("b", 1)) });
     let enter_next_epoch: fn(&mut Lanes) = |lanes| {
-        *lanes = Lanes::new(1, QUORUMS, Some(LEADER), SALT);
+        *lanes = Lanes::new(1, QUORUMS, Default::default(), Some(LEADER), SALT);
         receive_data(lanes, &build_data(&build_batches("b", 1)));
     };
     for (change_lane, expected) in
@@ -369,7 +369,8 @@ fn record_acknowledgments(cutter: &mut Cutter, transfer_count: usize, acknowledg
 /// Returns a leader that holds `ids`.
 fn build_leader(ids: &str, transfer_count: usize, acknowledged: [&str; 2]) -> (Lanes, Cutter) {
     let lanes = build_receiver(LEADER, &build_batches(ids, transfer_count));
-    let mut cutter = Cutter::new(&lanes);
+    let mut cutter = Cutter::default();
+    cutter.set_lanes(&lanes);
     record_acknowledgments(&mut cutter, transfer_count, acknowledged, 0);
     (lanes, cutter)
 }
@@ -506,10 +507,15 @@ fn a_running_job_follows_its_lane_across_a_boundary_unless_the_lanes_restart() {
         let jobs = lanes.take_jobs(&build_ledger());
         if is_continued {
             let indexes = [2, 1, 0].into_iter().chain(3..QUORUMS.voter_count);
-            lanes.enter_next_epoch(QUORUMS, LEADER, &VoterMap(indexes.map(Some).collect()));
+            lanes.enter_next_epoch(
+                QUORUMS,
+                Default::default(),
+                LEADER,
+                &VoterMap(indexes.map(Some).collect()),
+            );
         } else {
             // The same seed gives the same generations, so only the epoch tells the jobs apart.
-            lanes = Lanes::new(1, QUORUMS, Some(LEADER), Hash([LEADER as u8 + 1; 32]));
+            lanes = Lanes::new(1, QUORUMS, Default::default(), Some(LEADER), Hash([LEADER as u8 + 1; 32]));
             receive_data(&mut lanes, &data);
             assert_eq!(lanes.take_jobs(&build_ledger()).len(), 1);
         }

@@ -12,8 +12,8 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use abandoned::AbandonedBatches;
-pub(crate) use carriers::Route;
 use carriers::{Carriers, QUEUE_MEMORY_US};
+pub(crate) use carriers::{NEAR_PENALTY_BYTES, Route};
 use chains::AllowedCarriers;
 pub(crate) use entries::EntryId;
 use entries::{Debtor, Entries, Entry, State};
