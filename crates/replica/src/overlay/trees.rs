@@ -22,7 +22,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn rebuild_overlay(&mut self) {
         let (membership, own_bank) = (&self.epoch.membership, self.config.bank);
         let hub_count = self.config.settings.hub_count.filter(|_| self.are_lanes_selected);
-        self.overlay = Overlay::new(&self.epoch.members, membership, hub_count, own_bank);
+        self.overlay = Overlay::new(membership, hub_count, own_bank, &self.overlay);
         self.reset_collector();
     }
 
