@@ -7,7 +7,9 @@ use tokio::time::Instant;
 
 use crate::{
     Client, ClientError, NodeFailure,
-    entry_selector::{EntrySelector, Round, Sample, Selection},
+    connection::Liveness,
+    entry_selector::{BatchShape, EntrySelector, Round, Sample, Selection},
+    failover::TICKS_PER_DELAY,
     hedging::CallKind,
     node::Node,
 };
@@ -24,24 +26,44 @@ fn lock_selector(selector: &Mutex<EntrySelector>) -> MutexGuard<'_, EntrySelecto
     selector.lock().expect("no holder panics")
 }
 
+/// Ends a selection, also if the caller drops the call.
+struct SelectionGuard<'a> {
+    selector: &'a Mutex<EntrySelector>,
+    selection: Selection,
+    start_time: Instant,
+}
+
+impl Drop for SelectionGuard<'_> {
+    fn drop(&mut self) {
+        if self.selection != Selection::default() {
+            lock_selector(self.selector).end_call(self.selection, self.start_time);
+        }
+    }
+}
+
 impl Client {
+    fn list_rivals(&self, nodes: &[Arc<Node>]) -> Vec<BankId> {
+        let membership = self.inner.verifier.get_newest_membership();
+        let banks = nodes[1..].iter().map(|node| node.get_bank());
+        banks.filter(|bank| membership.find_index(*bank).is_some()).collect()
+    }
+
     /// Only a call that fails over, and starts at the first node, is moved or timed.
     fn select_entry_node(&self, nodes: &[Arc<Node>], batch: &SignedBatch, now: Instant) -> Selection {
         if !self.has_failover || !matches!(self.find_entry_index(nodes), Ok(0)) {
             return Selection::default();
         }
-        let list_rivals = || {
-            let membership = self.inner.verifier.get_newest_membership();
-            let banks = nodes[1..].iter().map(|node| node.get_bank());
-            banks.filter(|bank| membership.find_index(*bank).is_some()).collect()
-        };
+        let is_chained = batch.get_predecessor_key().is_some();
+        let shape = BatchShape { byte_count: batch.get_encoded_length(), is_chained };
         let mut selector = lock_selector(&self.inner.entry_selector);
-        selector.select_node(nodes[0].get_bank(), batch.get_encoded_length(), list_rivals, now)
+        selector.select_node(nodes[0].get_bank(), shape, || self.list_rivals(nodes), now)
     }
 
     pub(crate) async fn route_batch(&self, batch: &SignedBatch) -> Result<Receipt, ClientError> {
         let (nodes, start_time) = (self.inner.nodes.get_nodes(), Instant::now());
-        let Selection { substitute, sample } = self.select_entry_node(&nodes, batch, start_time);
+        let selection @ Selection { substitute, sample } = self.select_entry_node(&nodes, batch, start_time);
+        let (selector, answering_node) = (&self.inner.entry_selector, OnceLock::new());
+        let _guard = SelectionGuard { selector, selection, start_time };
         let find_node = |bank| nodes.iter().find(|node| node.get_bank() == bank);
         if let Some(Sample::Rival(round, bank)) = sample {
             self.time_copy(find_node(bank).cloned(), batch, round);
@@ -49,12 +71,18 @@ impl Client {
         let result = match substitute.filter(|bank| find_node(*bank).is_some()) {
             // Boxed, to keep the future of the usual call small.
             Some(bank) => Box::pin(self.submit_to_substitute(bank, batch)).await,
-            None => self.submit_to_entry_node(batch, &OnceLock::new()).await,
+            None => self.submit_to_entry_node(batch, &answering_node).await,
         };
         match (sample, result) {
             (Some(Sample::Entry(round)), Ok(receipt)) => {
                 let now = Instant::now();
-                lock_selector(&self.inner.entry_selector).record_entry_latency(round, now - start_time, now);
+                lock_selector(selector).record_entry_latency(round, now - start_time);
+                let ping_interval = self.inner.failover_window.interval / TICKS_PER_DELAY;
+                if let Some(&bank) = answering_node.get().filter(|bank| **bank != nodes[0].get_bank())
+                    && nodes[0].check_liveness(now, ping_interval) == Liveness::Silent
+                {
+                    lock_selector(selector).record_silence(bank, &self.list_rivals(&nodes), now);
+                }
                 Ok(receipt)
             }
             // `overloaded` says that no node has taken the batch, but the rival may have.
@@ -97,8 +125,9 @@ impl Client {
             Ok(_) => answering_node.get() != Some(&bank),
             Err(error) => is_overloaded || matches!(error, ClientError::Unknown { .. }),
         };
-        if has_failed {
-            lock_selector(&self.inner.entry_selector).record_failure(bank, Instant::now());
+        if has_failed || result.is_ok() {
+            let latency = (!has_failed).then(|| start_time.elapsed());
+            lock_selector(&self.inner.entry_selector).record_moved_result(bank, latency, Instant::now());
         }
         if !is_overloaded {
             return result;

@@ -20,7 +20,7 @@ use crate::{
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// How often a waiting call checks the liveness of its nodes within one hedge delay, at first.
-const TICKS_PER_DELAY: u32 = 8;
+pub(crate) const TICKS_PER_DELAY: u32 = 8;
 
 /// What one call knows about one node.
 struct NodeAttempts {

@@ -34,6 +34,7 @@ mod read;
 mod receipt;
 mod rule_version;
 mod statement;
+mod substitutes;
 mod verifier;
 
 pub use client::{Client, ClientOptions, DEFAULT_HEDGE_DELAY, DEFAULT_TIMEOUT, get_unix_ms};

@@ -104,3 +104,15 @@ async fn batch_with_a_copy_at_a_rival_is_not_reported_as_refused() {
     }
     assert_eq!(unknown_count, 1, "every other batch of a comparison has a copy");
 }
+
+#[tokio::test]
+async fn a_burst_that_exceeds_one_substitute_spreads_over_the_other_voters() {
+    let cluster = MockCluster::start(4).await;
+    let client = build_client(&cluster).await;
+    send_batches(&cluster, &client, |asked| asked.ends_with(&[1; 10])).await;
+    let batches = Vec::from_iter((0..150).map(|index| cluster.sign_batch(&format!("burst-{index}"))));
+    cluster.lock_state().frames.clear();
+    futures_util::future::try_join_all(batches.iter().map(|batch| client.submit_batch(batch))).await.unwrap();
+    let asked = cluster.list_asked_nodes();
+    assert!(asked.contains(&2), "{asked:?}");
+}
