@@ -60,6 +60,7 @@ paths:
         - { name: nonce, in: query, required: true, description: New random bits for each read., schema: { $ref: "#/components/schemas/Hex16" } }
         - { name: bank, in: query, schema: { $ref: "#/components/schemas/BankId" } }
         - { name: include_members, in: query, schema: { type: boolean, default: false } }
+        - { name: include_queue, in: query, description: Also returns the waiting transfers of bank., schema: { type: boolean, default: false } }
       responses:
         "200": { description: The state and its proof., content: { application/json: { schema: { $ref: "#/components/schemas/ReadProof" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -253,6 +254,37 @@ components:
         utc_offset_minutes: { type: integer, minimum: -720, maximum: 840 }
         message: { type: string, pattern: "^([0-9a-f]{2})*$", description: Encrypted for the creditor of the first transfer }
         signer: { $ref: "#/components/schemas/BatchSigner" }
+        queue: { $ref: "#/components/schemas/Priority" }
+        trade: { $ref: "#/components/schemas/TradeTerms" }
+        cancelled_position: { type: integer, minimum: 0, description: The debtor's batch whose waiting transfers this one cancels }
+    Priority:
+      type: string
+      enum: [normal, urgent]
+    TradeTerms:
+      type: object
+      additionalProperties: false
+      required: [trade_id, receive_currency, receive_amount]
+      properties:
+        trade_id: { type: string }
+        receive_currency: { $ref: "#/components/schemas/Currency" }
+        receive_amount: { type: integer, minimum: 0 }
+    QueuedTransfer:
+      type: object
+      additionalProperties: false
+      required: [debtor, batch_id, date, batch_position, transfer_index, has_message, transfer, priority, expires_at_ms, outcome]
+      properties:
+        debtor: { $ref: "#/components/schemas/BankId" }
+        batch_id: { type: string }
+        date: { $ref: "#/components/schemas/Date" }
+        utc_offset_minutes: { type: integer, minimum: -720, maximum: 840 }
+        batch_position: { type: integer, minimum: 0 }
+        transfer_index: { type: integer, minimum: 0 }
+        has_message: { type: boolean }
+        transfer: { $ref: "#/components/schemas/Transfer" }
+        priority: { $ref: "#/components/schemas/Priority" }
+        expires_at_ms: { type: integer, minimum: 0 }
+        trade: { $ref: "#/components/schemas/TradeTerms" }
+        outcome: { $ref: "#/components/schemas/Outcome" }
     Cancellation:
       type: object
       additionalProperties: false
@@ -331,7 +363,8 @@ components:
     Outcome:
       type: string
       enum: [settled, insufficient_funds, unknown_creditor, unknown_currency, unknown_account,
-        balance_overflow, atomic_batch_rejected, duplicate_uetr, repeated_uetr, debtor_frozen, member_suspended]
+        balance_overflow, atomic_batch_rejected, duplicate_uetr, repeated_uetr, debtor_frozen, member_suspended,
+        queued, queue_full, waiting_uetr, cancelled, expired]
     BatchResult:
       oneOf:
         - { type: string, enum: [conflict, expired] }
@@ -422,6 +455,16 @@ components:
               properties:
                 motion: { $ref: "#/components/schemas/SignedMotion" }
                 decision: { $ref: "#/components/schemas/Decision" }
+        - type: object
+          required: [resolution]
+          maxProperties: 1
+          properties:
+            resolution:
+              type: object
+              additionalProperties: false
+              required: [transfers]
+              properties:
+                transfers: { type: array, items: { $ref: "#/components/schemas/QueuedTransfer" } }
     Entry:
       type: object
       additionalProperties: false
@@ -572,6 +615,7 @@ components:
         bank: { $ref: "#/components/schemas/BankId" }
         accounts: { type: array, items: { $ref: "#/components/schemas/Account" } }
         controls: { $ref: "#/components/schemas/Controls" }
+        queue_hash: { $ref: "#/components/schemas/Hex32" }
     Controls:
       description: Present only for a frozen or suspended member.
       type: object
@@ -612,6 +656,7 @@ components:
         state: { $ref: "#/components/schemas/StateSummary" }
         accounts: { oneOf: [{ $ref: "#/components/schemas/ProvenAccounts" }, { type: "null" }] }
         members: { oneOf: [{ type: array, items: { $ref: "#/components/schemas/MemberRecord" } }, { type: "null" }] }
+        queue: { type: array, items: { $ref: "#/components/schemas/QueuedTransfer" } }
     KeyRole:
       type: string
       enum: [voting, transport, payment, governance, access]

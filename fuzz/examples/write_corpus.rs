@@ -82,11 +82,12 @@ fn write_ledger(ledger: &TestLedger) {
     ];
     for (position, entry) in std::iter::zip(0.., &ledger.entries) {
         responses.push(Response::Receipt(ledger.build_receipt_file(position).receipt));
-        write_value(&Request::Submit(entry.to_item()));
-        write_value(&ClientFrame::Request { id: 1, request: Request::Submit(entry.to_item()) });
+        let Some(item) = entry.to_item() else { continue };
+        write_value(&Request::Submit(item.clone()));
+        write_value(&ClientFrame::Request { id: 1, request: Request::Submit(item.clone()) });
         write_input(
             "message",
-            encode(&Message::Forward { work: vec![Work::Item(entry.to_item())], is_overdue: false }),
+            encode(&Message::Forward { work: vec![Work::Item(item)], is_overdue: false }),
         );
     }
     for response in responses {

@@ -13,7 +13,7 @@ use serde::{Serialize, de::DeserializeOwned};
 pub static LEDGERS: LazyLock<[TestLedger; 2]> = LazyLock::new(|| SCHEMES.map(TestLedger::new));
 
 pub fn build_query() -> ReadQuery {
-    ReadQuery { nonce: Nonce([7; 16]), bank: Some(BankId::from_devnet_index(3)), include_members: true }
+    ReadQuery { nonce: Nonce([7; 16]), bank: Some(BankId::from_devnet_index(3)), include_members: true, include_queue: true }
 }
 
 /// Decodes `bytes`, and asserts that they are the value's only binary form.

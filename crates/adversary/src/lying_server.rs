@@ -28,6 +28,7 @@ fn alter_entry(entry: &mut Entry) {
     match &mut entry.body {
         EntryBody::Batch { result: result @ BatchResult::Expired, .. } => *result = BatchResult::Conflict,
         EntryBody::Batch { result, .. } => *result = BatchResult::Expired,
+        EntryBody::Resolution { transfers } => _ = transfers.pop(),
         EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {
             *decision = Decision::Rejected(MotionRejection::TooManyMembers);
         }

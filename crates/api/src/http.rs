@@ -362,7 +362,7 @@ fn request_commit_if_idle(shared: &Shared, status: &NodeStatus) {
     let max_idle_ms = if has_quorum { MAX_IDLE_MS } else { MAX_IDLE_WITHOUT_QUORUM_MS };
     if status.commit_wait_ms.is_none() && status.commit_age_ms >= max_idle_ms {
         let (commands, timeout) = (shared.commands.clone(), shared.limits.get_handshake_timeout());
-        let query = ReadQuery { nonce: Nonce([0; 16]), bank: None, include_members: false };
+        let query = ReadQuery::new(Nonce([0; 16]), None);
         tokio::spawn(async move { call_node(&commands, Request::Read(query), None, timeout).await });
     }
 }

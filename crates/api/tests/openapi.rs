@@ -161,9 +161,14 @@ fn check_payments(checker: &mut Checker, consortium: &TestConsortium) {
     }
     checker.call_operation::<Error>("/v1/receipts?debtor=B001ZZT0&batch_id=other", None, 404);
 
-    let query =
-        ReadQuery { nonce: Nonce::generate(), bank: Some(consortium.secrets[1].bank), include_members: true };
-    let target = format!("/v1/read?nonce={}&bank=B002ZZT0&include_members=true", query.nonce);
+    let query = ReadQuery {
+        nonce: Nonce::generate(),
+        bank: Some(consortium.secrets[1].bank),
+        include_members: true,
+        include_queue: true,
+    };
+    let target =
+        format!("/v1/read?nonce={}&bank=B002ZZT0&include_members=true&include_queue=true", query.nonce);
     checker.get_json::<ReadProof>(&target).verify(&query, &membership).unwrap();
     let page: HistoryPage = checker.get_json("/v1/history?position=1&limit=5");
     assert_eq!((page.verify(&membership).unwrap().get_size(), &page.entries[..]), (2, &[conflict.entry][..]));

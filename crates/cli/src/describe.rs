@@ -172,6 +172,13 @@ pub fn summarize_entry(genesis: &Genesis, position: u64, entry: &Entry) -> Strin
             let message = batch.message.as_ref().map_or("", |_| ", with a message");
             format!("batch {:?} of {}, dated {}{message}: {result}", batch.batch_id, batch.debtor, batch.date)
         }
+        EntryBody::Resolution { transfers } => {
+            format!(
+                "resolution: {} of {} ended transfers settled",
+                entry.count_settled_transfers(),
+                transfers.len()
+            )
+        }
         EntryBody::Proof { proof, decision } => {
             format!("proof against {}: {}", proof.offender, describe_decision(decision))
         }

@@ -37,6 +37,7 @@ pub struct ReceiptSummary<'a> {
 enum BodySummary<'a> {
     Batch { debtor: BankId, batch_id: &'a str, outcomes: &'a [Outcome] },
     Governance { decision: &'a Decision },
+    Resolution { transfers: &'a [meridel_types::QueuedTransfer] },
 }
 
 impl<'a> ReceiptSummary<'a> {
@@ -50,6 +51,7 @@ impl<'a> ReceiptSummary<'a> {
                 };
                 (result, BodySummary::Batch { debtor: batch.debtor, batch_id: &batch.batch_id, outcomes })
             }
+            EntryBody::Resolution { transfers } => ("receipt", BodySummary::Resolution { transfers }),
             EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {
                 ("receipt", BodySummary::Governance { decision })
             }

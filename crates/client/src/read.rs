@@ -103,7 +103,7 @@ impl Client {
         bank: Option<BankId>,
         include_members: bool,
     ) -> Result<VerifiedRead, ClientError> {
-        let query = ReadQuery { nonce: Nonce::generate(), bank, include_members };
+        let query = ReadQuery { include_members, ..ReadQuery::new(Nonce::generate(), bank) };
         let (request, verifier) = (&Request::Read(query), &self.inner.verifier);
         // The voters of a closed epoch could certify any nonce with their old keys.
         let oldest_epoch = verifier.read_newest_epoch().await;

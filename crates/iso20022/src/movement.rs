@@ -64,6 +64,7 @@ pub fn list_movements(bank: BankId, position: u64, entry: &Entry) -> Vec<Movemen
         transfer,
         batch_position,
         has_message,
+        ..
     } in entry.list_settled_transfers(position)
     {
         let value_date = utc_offset_minutes.map(|minutes| {

@@ -35,6 +35,15 @@ impl PaymentStatus {
     pub fn from_outcome(outcome: Outcome, position: u64, transfer_index: usize, time_ms: u64) -> Self {
         let (reason, detail) = match outcome {
             Outcome::Settled => return Self::Settled { position, transfer_index, time_ms },
+            Outcome::Queued => return Self::Pending { detail: "the transfer waits in the queue".into() },
+            Outcome::QueueFull => {
+                (Reason::InsufficientFunds, "the transfer cannot settle now, and the queue cannot take it")
+            }
+            Outcome::WaitingUetr => {
+                (Reason::RepeatedIdentifier, "a transfer with this UETR waits in the queue")
+            }
+            Outcome::Cancelled => (Reason::Withdrawn, "the debtor cancelled the transfer while it waited"),
+            Outcome::Expired => (Reason::Expired, "the transfer expired while it waited"),
             Outcome::InsufficientFunds => (Reason::InsufficientFunds, "insufficient funds"),
             Outcome::UnknownCreditor => (Reason::UnknownCreditor, "the creditor is not a member"),
             Outcome::UnknownCurrency => {

@@ -267,6 +267,8 @@ fn is_item_supported(rule_set: RuleSet, item: &Item) -> bool {
         Item::Batch(batch) => {
             (rule_set.has_cancellations
                 || (batch.cancellation.is_none() && batch.utc_offset_minutes.is_none()))
+                && !batch.can_wait()
+                && batch.cancelled_position.is_none()
                 && (rule_set.has_messages || batch.message.is_none())
                 && (rule_set.has_streaks || batch.signer.is_none())
                 && (rule_set.has_sender_state

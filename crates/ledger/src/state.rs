@@ -216,6 +216,11 @@ impl Ledger {
         ))
     }
 
+    /// Returns the waiting transfers of `bank`. No batch that can wait is ordered yet.
+    pub fn list_waiting_transfers(&self, _bank: BankId) -> Vec<meridel_types::QueuedTransfer> {
+        Vec::new()
+    }
+
     pub fn get_size(&self) -> u64 {
         self.frontier.get_size() + self.unhashed_count
     }

@@ -183,6 +183,7 @@ fn apply_item(State(abstraction, ledger): &State, action: Action, item: &Item) -
         EntryBody::Batch { .. } => {
             next.milestone = (!next.excluded.is_empty()).then_some("batch after an exclusion")
         }
+        EntryBody::Resolution { .. } => unreachable!("the first entry is that of item"),
         EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {
             next.record_decision(action, decision)
         }

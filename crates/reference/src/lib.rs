@@ -194,6 +194,9 @@ impl Reference {
     pub fn apply_entry(&mut self, entry: &Entry, signature: BatchSignature, findings: &mut Findings) {
         match &entry.body {
             EntryBody::Batch { batch, result } => self.apply_batch(batch, result, signature, findings),
+            EntryBody::Resolution { .. } => {
+                require!(findings, false, Outcome, "no transfer waits at position {}", self.size)
+            }
             EntryBody::Proof { proof, decision } => self.apply_proof(proof, decision, findings),
             EntryBody::Motion { motion, decision } => self.apply_motion(motion, decision, findings),
         }

@@ -99,7 +99,8 @@ impl Cluster {
     /// Starts a fresh read of the accounts of bank `bank_index`.
     pub fn read_accounts(&mut self, node: NodeIndex, bank_index: usize, retry: Retry) -> OperationId {
         let (nonce, include_members) = (Nonce(self.random.random()), self.random.random_bool(0.1));
-        let query = ReadQuery { nonce, bank: Some(get_bank(bank_index)), include_members };
+        let query =
+            ReadQuery { nonce, bank: Some(get_bank(bank_index)), include_members, include_queue: true };
         self.send_request(node, Request::Read(query), retry)
     }
 

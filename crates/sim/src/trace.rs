@@ -209,7 +209,8 @@ pub fn describe_request(request: &Request) -> String {
 pub fn describe_response(response: &Response) -> String {
     match response {
         Response::Receipt(receipt) => {
-            format!("Receipt {} {}", receipt.position, describe_item(&receipt.entry.to_item()))
+            let item = receipt.entry.to_item().map_or("Resolution".into(), |item| describe_item(&item));
+            format!("Receipt {} {item}", receipt.position)
         }
         Response::Read(proof) => format!("Read {}", describe_certificate(&proof.certificate)),
         response => format!("{:.200}", format!("{response:?}")),

@@ -37,7 +37,7 @@ fn run_rule(first_offset: u8, rule: &str) -> (Cluster, LoadReport, usize) {
 
 fn count_batches(cluster: &Cluster, debtors: &[usize]) -> usize {
     let debtors = Vec::from_iter(debtors.iter().map(|&node| get_bank(node)));
-    let items = cluster.checker.get_entries().iter().map(|entry| entry.to_item());
+    let items = cluster.checker.get_entries().iter().filter_map(|entry| entry.to_item());
     items.filter(|item| matches!(item, Item::Batch(batch) if debtors.contains(&batch.debtor))).count()
 }
 

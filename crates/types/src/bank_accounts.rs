@@ -9,6 +9,8 @@ use crate::{BankId, Currency, Hash, encode, merkle};
 
 /// Precedes the controls of a restricted member. The encoding of a `BankId` starts with 8 or 11.
 const CONTROLS_MARKER: u8 = 0;
+/// Precedes the hash of a queue, which comes before the controls.
+const QUEUE_MARKER: u8 = 1;
 
 define_formats! {
     #[derive(Copy)]
@@ -27,7 +29,7 @@ define_formats! {
     }
 }
 
-/// Both forms leave out the controls of an unrestricted member, which thus has one leaf under all rules.
+/// Both forms leave out an empty queue and the controls of an unrestricted member, which thus has one leaf under all rules.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BankAccounts {
@@ -35,6 +37,9 @@ pub struct BankAccounts {
     pub accounts: Vec<Account>,
     #[serde(default, skip_serializing_if = "Controls::is_unrestricted")]
     pub controls: Controls,
+    /// Covers the member's waiting transfers, if it has any. See [`crate::compute_queue_hash`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queue_hash: Option<Hash>,
 }
 
 impl Controls {
@@ -49,7 +54,7 @@ impl Controls {
 
 impl BankAccounts {
     pub fn new(bank: BankId, accounts: Vec<Account>) -> Self {
-        Self { bank, accounts, controls: Controls::default() }
+        Self { bank, accounts, controls: Controls::default(), queue_hash: None }
     }
 
     pub fn compute_leaf_hash(&self) -> Hash {
@@ -59,6 +64,9 @@ impl BankAccounts {
 
 impl BorshSerialize for BankAccounts {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(queue_hash) = self.queue_hash {
+            BorshSerialize::serialize(&(QUEUE_MARKER, queue_hash), writer)?;
+        }
         if !self.controls.is_unrestricted() {
             BorshSerialize::serialize(&(CONTROLS_MARKER, self.controls), writer)?;
         }
@@ -68,10 +76,13 @@ impl BorshSerialize for BankAccounts {
 
 impl BorshDeserialize for BankAccounts {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let first_byte = u8::deserialize_reader(reader)?;
+        let (queue_hash, first_byte) = match u8::deserialize_reader(reader)? {
+            QUEUE_MARKER => (Some(Hash::deserialize_reader(reader)?), u8::deserialize_reader(reader)?),
+            first_byte => (None, first_byte),
+        };
         if first_byte != CONTROLS_MARKER {
             let bank = BankId::deserialize_reader(&mut [first_byte].chain(&mut *reader))?;
-            return Ok(Self::new(bank, Vec::deserialize_reader(reader)?));
+            return Ok(Self { queue_hash, ..Self::new(bank, Vec::deserialize_reader(reader)?) });
         }
         let (controls, bank, accounts) = <(Controls, _, _)>::deserialize_reader(reader)?;
         if controls.is_unrestricted() {
@@ -80,6 +91,6 @@ impl BorshDeserialize for BankAccounts {
                 "controls that restrict nothing must be left out",
             ));
         }
-        Ok(Self { bank, accounts, controls })
+        Ok(Self { bank, accounts, controls, queue_hash })
     }
 }

@@ -10,8 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BankId, BatchKey, Cancellation, Currency, Date, Error, Hash, KeyHandle, PreparedKey, PublicKey,
-    SecretKey, Signature, SignatureCheck, TableKey, TableKeyHasher, TransactionDigest, Uetr, decode, encode,
+    BankId, BatchKey, Cancellation, Currency, Date, Error, Hash, KeyHandle, PreparedKey, Priority, PublicKey,
+    SecretKey, Signature, SignatureCheck, TableKey, TableKeyHasher, TradeTerms, TransactionDigest, Uetr,
+    decode, encode,
     flags::{read_flags, write_flags},
 };
 
@@ -127,7 +128,7 @@ define_formats! {
 /// A batch names no epoch, so it survives an epoch boundary unchanged.
 ///
 /// The fields from `expires_at_ms` on are its conditions. They are signed, but they are not content:
-/// a retry may carry other values.
+/// a retry may carry other values. Only `trade` is encoded with them, and is content.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Batch {
@@ -166,6 +167,15 @@ pub struct Batch {
     pub message: Option<SealedMessage>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signer: Option<BatchSigner>,
+    /// If present, a transfer that lacks funds waits in its account's queue with this priority.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queue: Option<Priority>,
+    /// Makes the only transfer a leg, which settles together with the creditor's mirrored leg or not at all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trade: Option<Box<TradeTerms>>,
+    /// The position of the debtor's batch whose waiting transfers this batch cancels.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cancelled_position: Option<u64>,
 }
 
 /// Defines the encoding of the conditions from the list of the optional ones, which is in the order of
@@ -206,7 +216,10 @@ define_conditions!(
     cancellation,
     utc_offset_minutes,
     message,
-    signer
+    signer,
+    queue,
+    trade,
+    cancelled_position
 );
 
 impl BorshSerialize for Batch {
@@ -259,6 +272,9 @@ impl Batch {
             utc_offset_minutes: None,
             message: None,
             signer: None,
+            queue: None,
+            trade: None,
+            cancelled_position: None,
         }
     }
 
@@ -280,7 +296,8 @@ impl Batch {
             InvalidBatchId,
             "predecessor must be the batch_id of another batch"
         );
-        let is_record = self.withdrawal.is_some() || self.cancellation.is_some();
+        let is_record =
+            self.withdrawal.is_some() || self.cancellation.is_some() || self.cancelled_position.is_some();
         ensure!(!transfers.is_empty() || is_record, EmptyBatch, "the batch has no transfer");
         ensure!(
             transfers.is_empty() || !is_record,
@@ -321,6 +338,7 @@ impl Batch {
             transfers.len()
         );
         self.check_digest_count()?;
+        self.validate_queueing()?;
         for (index, Transfer { amount, reference, .. }) in transfers.iter().enumerate() {
             ensure!(
                 (1..=MAX_AMOUNT).contains(amount),
@@ -405,6 +423,9 @@ impl SignedBatchInner {
     fn new(signed: BatchWithSignature, encoded: Vec<u8>) -> Self {
         let content_length = encoded.len() - signed.batch.compute_conditions_length() - SIGNATURE_LENGTH;
         let content_hash = Hash::digest_parts(&[b"meridel/batch-content/1\0", &encoded[..content_length]]);
+        let content_hash = signed.batch.trade.as_ref().map_or(content_hash, |trade| {
+            Hash::digest_value("meridel/trade-content/1", &(content_hash, trade))
+        });
         let compute_key = |batch_id: &String| BatchKey::from_batch_id(signed.batch.debtor, batch_id);
         let id_key = compute_key(&signed.batch.batch_id);
         let predecessor_key = signed.batch.predecessor.as_ref().map(compute_key);

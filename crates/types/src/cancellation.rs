@@ -53,7 +53,7 @@ pub fn normalize_batch_id(batch_id: &str) -> &str {
     find_whole_number(batch_id).unwrap_or(batch_id)
 }
 
-/// Covers `atomic` and the transfers. A library's copy of a gateway's batch lacks the derived UETRs.
+/// Covers `atomic`, the transfers and `trade`. A library's copy of a gateway's batch lacks the derived UETRs.
 pub fn compute_transfers_hash(batch: &Batch, includes_derived: bool) -> Hash {
     hash_transfers(batch, batch.atomic, includes_derived)
 }
@@ -64,7 +64,11 @@ fn hash_transfers(batch: &Batch, atomic: bool, includes_derived: bool) -> Hash {
         (creditor, currency, amount, reference, uetr.filter(|uetr| includes_derived || !uetr.is_derived()))
     };
     let transfers: Vec<_> = batch.transfers.iter().map(select_fields).collect();
-    Hash::digest_value("meridel/fingerprint/1", &(atomic, transfers))
+    let hash = Hash::digest_value("meridel/fingerprint/1", &(atomic, transfers));
+    batch
+        .trade
+        .as_ref()
+        .map_or(hash, |trade| Hash::digest_value("meridel/trade-fingerprint/1", &(hash, trade)))
 }
 
 impl CancellationKey {
@@ -157,8 +161,11 @@ impl Batch {
         let withdrawal =
             self.withdrawal.as_ref().map(|withdrawal| (withdrawal.min_ledger_size, &withdrawal.message));
         let fields = (self.date, self.expires_at_ms, &self.cancellation, withdrawal);
-        format!("C/{}", Hash::digest_value("meridel/cancellation-id/1", &fields))[..MAX_BATCH_ID_CHARACTERS]
-            .into()
+        let digest = match self.cancelled_position {
+            Some(position) => Hash::digest_value("meridel/queue-cancellation-id/1", &(fields, position)),
+            None => Hash::digest_value("meridel/cancellation-id/1", &fields),
+        };
+        format!("C/{digest}")[..MAX_BATCH_ID_CHARACTERS].into()
     }
 }
 

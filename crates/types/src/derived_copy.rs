@@ -20,6 +20,7 @@ impl Entry {
         let get_shape = |batch: &Batch| (batch.debtor, batch.date, batch.atomic, batch.transfers.len());
         *result != BatchResult::Conflict
             && first.batch_id == batch.batch_id
+            && first.trade == batch.trade
             && get_shape(first) == get_shape(batch)
             && std::iter::zip(&first.transfers, &batch.transfers).all(is_copy)
     }

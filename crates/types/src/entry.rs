@@ -3,8 +3,8 @@
 use std::fmt;
 
 use crate::{
-    BankId, BatchRecord, Date, EquivocationProof, Hash, IndexUpdates, Item, SignedBatch, SignedMotion,
-    Transfer, derive_index_updates, encode, merkle,
+    BankId, BatchRecord, Date, EquivocationProof, Hash, IndexUpdates, Item, MAX_WAITING_COUNT,
+    QueuedTransfer, SignedBatch, SignedMotion, Transfer, derive_index_updates, encode, merkle,
 };
 
 define_formats! {
@@ -29,6 +29,16 @@ define_formats! {
         DebtorFrozen,
         /// A quorum has suspended the debtor or the creditor.
         MemberSuspended,
+        /// The only outcome that is not final. A later resolution ends the transfer.
+        Queued,
+        /// The transfer would wait, but the debtor's or the ledger's queue is full, or the amount is too large.
+        QueueFull,
+        /// Another transfer of the debtor with this UETR waits.
+        WaitingUetr,
+        /// The debtor has cancelled the waiting transfer, or replaced its payment key.
+        Cancelled,
+        /// The transfer has waited past its batch's expiry, or through a reset of ledger time.
+        Expired,
     }
 
     pub enum BatchResult {
@@ -96,6 +106,13 @@ define_formats! {
         Batch { batch: SignedBatch, result: BatchResult },
         Proof { proof: Box<EquivocationProof>, decision: Decision },
         Motion { motion: Box<SignedMotion>, decision: Decision },
+        /// Ends waiting transfers. Execution appends it after the items of a block, so it has no item.
+        Resolution {
+            /// Ascending by `batch_position` and `transfer_index`.
+            #[borsh(deserialize_with = "crate::bounded::read_list::<MAX_WAITING_COUNT, _, _>")]
+            #[serde(deserialize_with = "crate::bounded::parse_list::<MAX_WAITING_COUNT, _, _>")]
+            transfers: Vec<QueuedTransfer>,
+        },
     }
 
     /// One leaf of the history. Its index is its position.
@@ -106,9 +123,9 @@ define_formats! {
     }
 }
 
-/// A transfer that has moved money, with the batch that holds it.
+/// A transfer's outcome in one entry, with the batch that holds the transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SettledTransfer<'a> {
+pub struct TransferRecord<'a> {
     pub debtor: BankId,
     pub batch_id: &'a str,
     pub date: Date,
@@ -118,31 +135,59 @@ pub struct SettledTransfer<'a> {
     pub has_message: bool,
     pub transfer_index: usize,
     pub transfer: &'a Transfer,
+    pub outcome: Outcome,
+}
+
+/// A record whose transfer has moved money.
+pub type SettledTransfer<'a> = TransferRecord<'a>;
+
+impl Outcome {
+    pub fn is_final(self) -> bool {
+        self != Self::Queued
+    }
 }
 
 impl Entry {
+    /// Returns the outcomes of an executed batch.
+    pub fn find_outcomes(&self) -> Option<&[Outcome]> {
+        match &self.body {
+            EntryBody::Batch { result: BatchResult::Executed(outcomes), .. } => Some(outcomes),
+            _ => None,
+        }
+    }
+
+    /// Returns the transfers of a resolution, and none for any other entry.
+    pub fn get_resolved_transfers(&self) -> &[QueuedTransfer] {
+        if let EntryBody::Resolution { transfers } = &self.body { transfers } else { &[] }
+    }
+
+    /// Returns the transfers to which this entry, which is at `position`, gives an outcome.
+    #[inline]
+    pub fn list_transfers(&self, position: u64) -> impl Iterator<Item = TransferRecord<'_>> {
+        let executed =
+            self.as_batch().zip(self.find_outcomes()).into_iter().flat_map(move |(batch, outcomes)| {
+                std::iter::zip(&batch.transfers, outcomes).enumerate().map(
+                    move |(transfer_index, (transfer, &outcome))| TransferRecord {
+                        debtor: batch.debtor,
+                        batch_id: &batch.batch_id,
+                        date: batch.date,
+                        utc_offset_minutes: batch.utc_offset_minutes,
+                        batch_position: position,
+                        has_message: batch.find_message(transfer.creditor).is_some(),
+                        transfer_index,
+                        transfer,
+                        outcome,
+                    },
+                )
+            });
+        executed.chain(self.get_resolved_transfers().iter().map(QueuedTransfer::to_record))
+    }
+
     /// Returns the transfers that this entry, which is at `position`, settles. Every reader that derives
     /// movements of money from the history uses this list.
+    #[inline]
     pub fn list_settled_transfers(&self, position: u64) -> impl Iterator<Item = SettledTransfer<'_>> {
-        let executed = match &self.body {
-            EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } => Some((batch, outcomes)),
-            EntryBody::Batch { .. } | EntryBody::Proof { .. } | EntryBody::Motion { .. } => None,
-        };
-        executed.into_iter().flat_map(move |(batch, outcomes)| {
-            let transfers = std::iter::zip(&batch.transfers, outcomes).enumerate();
-            transfers.filter(|(_, (_, outcome))| **outcome == Outcome::Settled).map(
-                move |(transfer_index, (transfer, _))| SettledTransfer {
-                    debtor: batch.debtor,
-                    batch_id: &batch.batch_id,
-                    date: batch.date,
-                    utc_offset_minutes: batch.utc_offset_minutes,
-                    batch_position: position,
-                    has_message: batch.find_message(transfer.creditor).is_some(),
-                    transfer_index,
-                    transfer,
-                },
-            )
-        })
+        self.list_transfers(position).filter(|record| record.outcome == Outcome::Settled)
     }
 
     pub fn count_settled_transfers(&self) -> usize {
@@ -157,12 +202,13 @@ impl Entry {
         merkle::hash_leaf(&encode(self))
     }
 
-    /// Returns the item whose execution yields this entry.
-    pub fn to_item(&self) -> Item {
+    /// Returns the item whose execution yields this entry. A resolution has none.
+    pub fn to_item(&self) -> Option<Item> {
         match &self.body {
-            EntryBody::Batch { batch, .. } => Item::Batch(batch.clone()),
-            EntryBody::Proof { proof, .. } => Item::Proof(proof.clone()),
-            EntryBody::Motion { motion, .. } => Item::Motion(motion.clone()),
+            EntryBody::Batch { batch, .. } => Some(Item::Batch(batch.clone())),
+            EntryBody::Proof { proof, .. } => Some(Item::Proof(proof.clone())),
+            EntryBody::Motion { motion, .. } => Some(Item::Motion(motion.clone())),
+            EntryBody::Resolution { .. } => None,
         }
     }
 }

@@ -3,10 +3,16 @@
 //! The client's nonce is under a block header, so that block was built after the read began.
 //! The answer is the state that a commit certificate on the block, or on a descendant, covers.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    BankAccounts, BankId, Certificate, Error, Halt, Hash, Header, MemberRecord, Membership, Nonce, merkle,
+    BankAccounts, BankId, Certificate, Error, Halt, Hash, Header, MemberRecord, Membership, Nonce,
+    QueuedTransfer, compute_queue_hash,
+    flags::{read_flags, write_flags},
+    merkle,
 };
 
 define_formats! {
@@ -31,33 +37,9 @@ define_formats! {
         pub halt: Option<Halt>,
     }
 
-    #[derive(Copy)]
-    pub struct ReadQuery {
-        pub nonce: Nonce,
-        /// The bank whose accounts to return.
-        #[serde(default)]
-        pub bank: Option<BankId>,
-        #[serde(default)]
-        pub include_members: bool,
-    }
-
     pub struct LeafPath {
         pub index: u32,
         pub siblings: Vec<Hash>,
-    }
-
-    pub struct ReadProof {
-        /// From the nonce to the marker, which is the root over `nonce_count` nonces.
-        pub nonce_path: LeafPath,
-        pub nonce_count: u32,
-        /// From the marker to the `read_root` of the first header.
-        pub marker_path: LeafPath,
-        /// From the marker's block to the parent of the certified block; empty if they are the same.
-        pub headers: Vec<Header>,
-        pub certificate: Arc<Certificate>,
-        pub state: StateSummary,
-        pub accounts: Option<(BankAccounts, LeafPath)>,
-        pub members: Option<Vec<MemberRecord>>,
     }
 
     /// The members in a committed state, which need not be the newest.
@@ -65,6 +47,107 @@ define_formats! {
         pub certificate: Arc<Certificate>,
         pub state: StateSummary,
         pub members: Vec<MemberRecord>,
+    }
+}
+
+/// The binary form has one byte of flags for the last two fields, so a query without a queue is that of every release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReadQuery {
+    pub nonce: Nonce,
+    /// The bank whose accounts to return.
+    #[serde(default)]
+    pub bank: Option<BankId>,
+    #[serde(default)]
+    pub include_members: bool,
+    /// Whether to return the waiting transfers of `bank`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_queue: bool,
+}
+
+/// The binary form has one byte of flags for the last two fields, as [`ReadQuery`] has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReadProof {
+    /// From the nonce to the marker, which is the root over `nonce_count` nonces.
+    pub nonce_path: LeafPath,
+    pub nonce_count: u32,
+    /// From the marker to the `read_root` of the first header.
+    pub marker_path: LeafPath,
+    /// From the marker's block to the parent of the certified block; empty if they are the same.
+    pub headers: Vec<Header>,
+    pub certificate: Arc<Certificate>,
+    pub state: StateSummary,
+    pub accounts: Option<(BankAccounts, LeafPath)>,
+    pub members: Option<Vec<MemberRecord>>,
+    /// By currency, the urgent ones first, and then in ledger order. The legs of trades follow in ledger order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queue: Option<Vec<QueuedTransfer>>,
+}
+
+impl ReadQuery {
+    /// Returns a query for the accounts of `bank`, without the members and the queue.
+    pub fn new(nonce: Nonce, bank: Option<BankId>) -> Self {
+        Self { nonce, bank, include_members: false, include_queue: false }
+    }
+}
+
+impl BorshSerialize for ReadQuery {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.nonce, self.bank), writer)?;
+        write_flags([self.include_members, self.include_queue], writer)
+    }
+}
+
+impl BorshDeserialize for ReadQuery {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (nonce, bank) = BorshDeserialize::deserialize_reader(reader)?;
+        let [include_members, include_queue] = read_flags(reader)?;
+        Ok(Self { nonce, bank, include_members, include_queue })
+    }
+}
+
+impl BorshSerialize for ReadProof {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            nonce_path,
+            nonce_count,
+            marker_path,
+            headers,
+            certificate,
+            state,
+            accounts,
+            members,
+            queue,
+        } = self;
+        BorshSerialize::serialize(
+            &(nonce_path, nonce_count, marker_path, headers, certificate, state, accounts),
+            writer,
+        )?;
+        write_flags([members.is_some(), queue.is_some()], writer)?;
+        members.iter().try_for_each(|members| BorshSerialize::serialize(members, writer))?;
+        queue.iter().try_for_each(|queue| BorshSerialize::serialize(queue, writer))
+    }
+}
+
+impl BorshDeserialize for ReadProof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (nonce_path, nonce_count, marker_path, headers, certificate, state, accounts) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let [has_members, has_queue] = read_flags(reader)?;
+        let members = has_members.then(|| Vec::deserialize_reader(reader)).transpose()?;
+        let queue = has_queue.then(|| Vec::deserialize_reader(reader)).transpose()?;
+        Ok(Self {
+            nonce_path,
+            nonce_count,
+            marker_path,
+            headers,
+            certificate,
+            state,
+            accounts,
+            members,
+            queue,
+        })
     }
 }
 
@@ -120,6 +203,15 @@ impl ReadProof {
                 == query.include_members.then_some(self.state.members_hash),
             InvalidProof,
             "the members are not the requested, certified ones"
+        );
+        let certified_hash = self.accounts.as_ref().map(|(accounts, _)| accounts.queue_hash);
+        ensure!(
+            self.queue
+                .as_ref()
+                .map(|queue| compute_queue_hash(queue.iter().map(QueuedTransfer::compute_hash)))
+                == certified_hash.filter(|_| query.include_queue),
+            InvalidProof,
+            "the queue is not the requested, certified one"
         );
         Ok(())
     }

@@ -39,6 +39,8 @@ pub struct RuleSet {
     pub has_messages: bool,
     /// The condition `signer`, and the state that it needs.
     pub has_streaks: bool,
+    /// The fields `queue`, `trade` and `cancelled_position`, and resolutions.
+    pub has_queue: bool,
 }
 
 impl RuleSet {
@@ -62,6 +64,7 @@ impl RuleSet {
             has_controls: version >= 4,
             has_messages: version >= 4,
             has_streaks: version >= 4,
+            has_queue: version >= 4,
         }
     }
 }

@@ -58,7 +58,7 @@ async fn reads_count_with_the_size_of_their_answers() {
     let answer_bytes = encode(&members).len();
     api.set_members(members);
     let mut stream = api.open_stream().await;
-    let read = Request::Read(ReadQuery { nonce: Nonce([0; 16]), bank: None, include_members: true });
+    let read = Request::Read(ReadQuery { include_members: true, ..ReadQuery::new(Nonce([0; 16]), None) });
     stream.send_bytes(&encode_requests(0..1000, &read)).await;
     let mut calls = Vec::new();
     let hold_calls = async {

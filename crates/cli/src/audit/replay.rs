@@ -124,7 +124,8 @@ impl Replay {
         let mut execution = Execution::new(&self.ledger);
         for (position, entry) in std::iter::zip(start.., entries) {
             execution.advance_time(entry.time_ms);
-            let Ok(result) = execution.apply_ordered_item(&entry.to_item(), &self.records);
+            let Some(item) = entry.to_item() else { bail!("the entry at position {position} has no item") };
+            let Ok(result) = execution.apply_ordered_item(&item, &self.records);
             result.map_err(|cause| {
                 anyhow!("the entry at position {position} must not have been ordered: {cause:?}")
             })?;
@@ -151,6 +152,7 @@ impl Replay {
                 self.counts.message_count += u64::from(batch.message.is_some());
                 self.counts.transfer_count += batch.transfers.len() as u64;
             }
+            EntryBody::Resolution { .. } => {}
             EntryBody::Proof { .. } => self.counts.proof_count += 1,
             EntryBody::Motion { motion, decision } => {
                 self.counts.motion_count += 1;

@@ -109,6 +109,10 @@ impl MockLedger {
             state: self.ledger.build_summary(),
             accounts: query.bank.and_then(|bank| self.ledger.prove_accounts(bank)),
             members: query.include_members.then(|| self.ledger.get_members().to_vec()),
+            queue: query
+                .bank
+                .filter(|_| query.include_queue)
+                .map(|bank| self.ledger.list_waiting_transfers(bank)),
         }
     }
 

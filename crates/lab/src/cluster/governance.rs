@@ -46,7 +46,9 @@ fn sign_statement(key: &VotingSecretKey, statement: Statement) -> SignedStatemen
 fn get_decision(receipt: Receipt) -> Result<Decision> {
     match receipt.entry.body {
         EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => Ok(decision),
-        EntryBody::Batch { .. } => bail!("position {} holds a batch, expected a decision", receipt.position),
+        EntryBody::Batch { .. } | EntryBody::Resolution { .. } => {
+            bail!("position {} holds transfers, expected a decision", receipt.position)
+        }
     }
 }
 

@@ -53,7 +53,9 @@ pub(crate) fn execute_entries(
     for entry in entries {
         execution.advance_time(entry.time_ms);
         // A refusal shows in the comparison below.
-        _ = execution.apply_certified_item(&entry.to_item(), index)?;
+        if let Some(item) = entry.to_item() {
+            _ = execution.apply_certified_item(&item, index)?;
+        }
     }
     let executed = execution.finish_with_workers(index.get_workers());
     if !executed.entries.iter().map(|executed| &executed.entry).eq(entries) {

@@ -78,10 +78,11 @@ impl<S: Store> Replica<S> {
                 EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {
                     self.report_decision(position, decision);
                     self.admission.is_governance_check_due = true;
-                    let key = entry.to_item().compute_key();
+                    let key = entry.to_item().expect("only a resolution has no item").compute_key();
                     self.release_committed_item(&key);
                     key
                 }
+                EntryBody::Resolution { .. } => continue,
             };
             self.requests.complete_waiters(&key, position, Some(entry));
         }

@@ -289,7 +289,7 @@ impl<S: Store> Replica<S> {
         for bytes in self.log.suspended_replay.iter().flat_map(|replay| &replay.records) {
             let list_items = |entries: &[Entry]| {
                 let new_entries = entries.iter().filter(|entry| entry.epoch >= first_epoch);
-                Vec::from_iter(new_entries.map(|entry| (entry.time_ms, entry.to_item())))
+                Vec::from_iter(new_entries.filter_map(|entry| Some((entry.time_ms, entry.to_item()?))))
             };
             let items = match decode_versioned(bytes)? {
                 Record::Block(block) => block

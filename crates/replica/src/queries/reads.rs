@@ -161,6 +161,10 @@ impl<S: Store> Replica<S> {
                         state: ledger.build_summary(),
                         accounts: query.bank.and_then(|bank| ledger.prove_accounts(bank)),
                         members: query.include_members.then(|| ledger.get_members().to_vec()),
+                        queue: query
+                            .bank
+                            .filter(|_| query.include_queue)
+                            .map(|bank| ledger.list_waiting_transfers(bank)),
                     };
                     self.respond(id, Response::Read(Box::new(proof)));
                 }

@@ -18,7 +18,7 @@ fn expect(condition: bool, message: &str) -> Result<(), Error> {
 
 /// Returns true if the entry of `receipt` is the final answer to the submission of `item`.
 fn is_receipt_for(receipt: &Receipt, item: &Item) -> bool {
-    receipt.entry.to_item().compute_key() == item.compute_key()
+    receipt.entry.to_item().is_some_and(|ordered| ordered.compute_key() == item.compute_key())
 }
 
 impl Checker {

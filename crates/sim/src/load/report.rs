@@ -133,7 +133,7 @@ impl Recorder {
     pub fn finish_second(&mut self, cluster: &Cluster, is_under_load: bool) {
         let mut committed_count = 0;
         for entry in &cluster.checker.get_entries()[self.ledger_size..] {
-            if let meridel_types::Item::Batch(batch) = entry.to_item()
+            if let Some(batch) = entry.as_batch()
                 && cluster
                     .checker
                     .find_bank_index(batch.debtor)

@@ -330,7 +330,7 @@ fn catch_up_from_liar(
     cluster.settle()?;
 
     // The duplicate table, the voters and the fault bound are the true ones.
-    let retry = cluster.submit_item(3, original.entry.to_item());
+    let retry = cluster.submit_item(3, original.entry.to_item().unwrap());
     cluster.settle()?;
     assert_eq!(cluster.get_receipt(retry).position, original.position);
     assert_eq!(cluster.get_status(3).excluded, [get_bank(7)]);

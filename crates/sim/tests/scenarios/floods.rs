@@ -33,7 +33,7 @@ fn check_committed_copies(build_message: fn(Item, usize, u64, bool) -> Message) 
         for (is_to_leader, is_overdue) in [(false, false), (false, true), (true, false)] {
             let config = ClusterConfig { capacity: Capacity::new(None), ..ClusterConfig::new(5, 1) };
             let mut cluster = start_default_cluster(config, &[EXCLUDED])?;
-            let item = cluster.commit_batch(0, "batch")?.entry.to_item();
+            let item = cluster.commit_batch(0, "batch")?.entry.to_item().unwrap();
             cluster.submit_proof(0, EXCLUDED);
             cluster.settle()?;
             assert!(!cluster.is_voter(EXCLUDED));

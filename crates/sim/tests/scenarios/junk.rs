@@ -41,7 +41,7 @@ fn a_carrier_takes_only_verified_batches_that_could_be_ordered() -> TestResult {
     let build_items: [(ItemBuilder, bool); 5] = [
         (|cluster| build_padding_batch(cluster, 1, "valid", 1), true),
         (build_forged_batch, false),
-        (|cluster| cluster.checker.get_entries()[0].to_item(), false),
+        (|cluster| cluster.checker.get_entries()[0].to_item().unwrap(), false),
         (
             |cluster| {
                 cluster.sign_batch(Batch {

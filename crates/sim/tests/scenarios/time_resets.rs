@@ -246,7 +246,7 @@ fn voters_refuse_a_leader_that_orders_a_retry_as_a_conflict() -> TestResult {
             .checker
             .get_entries()
             .iter()
-            .for_each(|entry| _ = execute_item(&entry.to_item(), entry.time_ms));
+            .for_each(|entry| _ = execute_item(&entry.to_item().unwrap(), entry.time_ms));
         let Proposal { header, signature, payload, .. } = Arc::make_mut(&mut proposal);
         payload.items = vec![if is_retry { retry } else { build_payment(&cluster, "payroll", 2, 0) }];
         header.ledger = execute_item(&payload.items[0], header.ledger.time_ms);

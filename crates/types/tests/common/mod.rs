@@ -188,6 +188,7 @@ impl TestLedger {
             state,
             accounts: index.map(|index| (accounts[index].clone(), LeafPath::build(&account_tree, index))),
             members: query.include_members.then_some(members),
+            queue: query.include_queue.then(Vec::new),
         }
     }
 }

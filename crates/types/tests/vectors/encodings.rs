@@ -110,6 +110,7 @@ fn generate_valid_cases() -> Vec<Value> {
     for (freeze_position, is_suspended) in [(None, false), (Some(7), false), (None, true)] {
         let accounts = vec![Account { currency: get_euro(), balance: -1, credit_limit: 2 }];
         let leaf = BankAccounts {
+            queue_hash: None,
             bank: batch.debtor,
             accounts,
             controls: Controls { freeze_position, is_suspended },

@@ -21,7 +21,7 @@ impl Damages<'_> {
 }
 
 fn build_query() -> ReadQuery {
-    ReadQuery { nonce: Nonce([7; 16]), bank: Some(BankId::from_devnet_index(3)), include_members: false }
+    ReadQuery::new(Nonce([7; 16]), Some(BankId::from_devnet_index(3)))
 }
 
 fn generate_valid_cases(ledger: &TestLedger) -> Vec<Value> {
