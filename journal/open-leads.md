@@ -14,8 +14,7 @@ A model tester of the history had three leads on the gateway, which were judged 
 
 Model testers of the fixes for 0.5.0 saw each of these once:
 
-- Four payments stayed held after one of six load runs with withdrawals, kills and halts.
-- With the gateway's clock ahead together with the voters', a token paid twice its `daily_amount`.
+- Four payments stayed held after one of six load runs with withdrawals, kills and halts. [Three possible causes](bugs/payments-stay-held.md) are fixed. The run's logs were lost.
 - With ledger time 10 days ahead, an offline `motion propose freeze` was refused as expired. `meridel freeze` worked.
 - Root's `keys rotate` wrote the gateway user's key, and then failed on a `--public-output` in root's directory.
 - On an overloaded machine, two nodes refused connections after a start. A third stayed in `recovering`, for which [one cause](bugs/late-snapshot-refused.md) is now fixed. Their logs were lost.
@@ -25,8 +24,6 @@ Two runs of `drill paused-voter` with a pause of 60 s at 100,000 batches/s lost 
 
 Later work left these, without a test:
 
-- After a kill of `meridel submit`, a copy under another id waits for up to an hour behind a batch that the gateway's `GET` and `DELETE` do not know.
 - A held return once had no report (404) on its tenth day. 126 repeats were correct.
-- An expiry still counts from ledger time if that time's lead ends, without a reset, while the gateway is stopped.
 - `benchmarks/gateway endurance` did not finish 5 million payments in 660 s.
 - On a machine with a load average of 70, seven voters carried about half of 30,000 batches/s with 0.4 cores each. With priority they carried all.

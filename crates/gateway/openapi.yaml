@@ -251,6 +251,8 @@ paths:
         - { name: from, in: query, required: true, example: "2027-01-08", schema: { $ref: "#/components/schemas/Date" } }
         - { name: to, in: query, schema: { $ref: "#/components/schemas/Date" } }
         - { name: format, in: query, schema: { enum: [camt053, camt053v2, csv], default: camt053 } }
+        - { name: page, in: query, description: Returns only this page of a camt.053, schema: { type: integer, minimum: 1, maximum: 99999 } }
+        - { name: page_size, in: query, description: The entries on a page. It needs `page`, schema: { type: integer, minimum: 1, default: 50000 } }
         - $ref: "#/components/parameters/AllowStale"
       responses:
         "200":
@@ -258,6 +260,7 @@ paths:
           headers:
             Meridel-Statement-Final: { description: False while the period is open, schema: { type: boolean } }
             Meridel-Statement-Replacement: { description: True if a reset of ledger time has reopened the period, schema: { type: boolean } }
+            Meridel-Statement-Page-Count: { description: 1 for a whole statement, schema: { type: integer } }
           content:
             application/xml: { schema: { type: string } }
             text/csv: { schema: { type: string } }

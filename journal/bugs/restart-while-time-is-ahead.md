@@ -12,6 +12,8 @@
 
 An unrelated change of epoch counts like a reset, since a read does not say why an epoch ended. That can only expire an unsigned payment early.
 
-**What stays.** If the gateway is stopped while the lead ends, and there is no reset, both explanations fit every observation. The expiry then counts from the ledger time of the acceptance, which the ledger never took back.
+**A second fix.** If the gateway is stopped while the lead ends, and there is no reset, both explanations fit both wall clocks. The boot clock, rejected above as the only source, decides that case, so its time and the boot's id are now stored too.
 
-**Test.** `restart_while_ledger_time_is_ahead_lengthens_no_expiry` failed before the fix.
+**What stays.** If the machine also reboots, no witness is left. The expiry then counts from the ledger time of the acceptance, which the ledger never took back.
+
+**Tests.** `restart_while_ledger_time_is_ahead_lengthens_no_expiry` and `expiry_counts_while_the_gateway_is_stopped_and_the_lead_of_ledger_time_ends`.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use meridel_client::{Statement, StatementQuery};
 use meridel_index::HistoryIndex;
-use meridel_iso20022::StatementFormat;
+use meridel_iso20022::{StatementFormat, StatementPage};
 use meridel_types::{BankId, Currency, Date};
 
 use crate::{
@@ -33,6 +33,12 @@ pub struct StatementArguments {
     /// camt053 (version 8), camt053v2 or csv
     #[arg(long, default_value = "camt053")]
     format: StatementFormat,
+    /// Write only this page of a camt.053, counted from 1
+    #[arg(long, value_name = "N")]
+    page: Option<u32>,
+    /// The entries on a page [default: 50000]
+    #[arg(long, value_name = "N", requires = "page")]
+    page_size: Option<u32>,
     /// The file to write
     #[arg(long, value_name = "OUT")]
     output: PathBuf,
@@ -45,6 +51,8 @@ pub struct StatementArguments {
 
 pub async fn write_statement(arguments: StatementArguments, output: &Output) -> Result<()> {
     let StatementArguments { currency, from, to, format, .. } = arguments;
+    let page = StatementPage::from_options(format, arguments.page, arguments.page_size)
+        .map_err(anyhow::Error::msg)?;
     let client = arguments.client.open_client()?;
     let time_zone = arguments.client.read_time_zone()?;
     let period_ms = time_zone.get_period_ms(from, to.unwrap_or(from));
@@ -54,6 +62,7 @@ pub async fn write_statement(arguments: StatementArguments, output: &Output) -> 
         period_ms,
         time_zone,
         format,
+        page,
     };
     let file = OutputFile::open(&arguments.output)?;
     let index = HistoryIndex::open(client.clone())?;
@@ -61,10 +70,11 @@ pub async fn write_statement(arguments: StatementArguments, output: &Output) -> 
     let statement = run_with_progress(&index, index.write_statement(&query, freshness, writer)).await?;
     file.finish()?;
     output.print_result(&statement, || {
-        let Statement { summary, is_final, is_replacement, .. } = statement;
+        let Statement { summary, is_final, is_replacement, page_count, .. } = statement;
+ let pages = arguments.page.zip(page_count).map_or(String::new(), |(page, count)| format!(" (page {page} of {count})"));
         let format = |amount: i128| format_money(client.get_genesis(), currency, amount);
         format!(
-            "opening balance: {}\ncredits: {}, total {}\ndebits: {}, total {}\n{} balance: {}\nwrote {}{}{}",
+            "opening balance: {}\ncredits: {}, total {}\ndebits: {}, total {}\n{} balance: {}\nwrote {}{pages}{}{}",
             format(summary.opening_balance.into()),
             summary.credit_count,
             format(summary.credit_sum),

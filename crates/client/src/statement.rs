@@ -3,7 +3,8 @@
 use std::{io::Write, ops::Range};
 
 use meridel_iso20022::{
-    BusinessTimeZone, Movement, StatementFormat, StatementHeader, StatementSummary, StatementWriter,
+    BusinessTimeZone, Movement, StatementFormat, StatementHeader, StatementPage, StatementSummary,
+    StatementWriter,
 };
 use meridel_types::{BankId, Currency, ErrorCode, LedgerCommitment};
 use serde::Serialize;
@@ -19,6 +20,8 @@ pub struct StatementQuery {
     /// The zone of every date and time in the statement.
     pub time_zone: BusinessTimeZone,
     pub format: StatementFormat,
+    /// `None` for the whole statement.
+    pub page: Option<StatementPage>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -33,6 +36,9 @@ pub struct Statement {
     pub is_final: bool,
     /// True if a reset of ledger time has reopened the period. An earlier statement of it is void.
     pub is_replacement: bool,
+    /// Is set for a page, which `summary` then covers alone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub page_count: Option<u64>,
 }
 
 /// The entries of a period, and what precedes them.
@@ -75,6 +81,7 @@ pub struct StatementBuilder<W: Write> {
     writer: StatementWriter<W>,
     last_ms: u64,
     is_final: bool,
+    page: Option<StatementPage>,
     scope: StatementScope,
 }
 
@@ -90,7 +97,7 @@ impl<W: Write> StatementBuilder<W> {
         scope: StatementScope,
         output: W,
     ) -> Result<Self, ClientError> {
-        let &StatementQuery { bank, currency, format, ref time_zone, ref period_ms } = query;
+        let &StatementQuery { bank, currency, format, page, ref time_zone, ref period_ms } = query;
         let is_final = query.check_period(ledger_time_ms)?;
         let last_ms = ledger_time_ms.min(period_ms.end - 1);
         let header = StatementHeader {
@@ -109,9 +116,10 @@ impl<W: Write> StatementBuilder<W> {
             end_ms: last_ms + 1,
             is_final,
             time_zone: time_zone.clone(),
+            page,
         };
         let writer = StatementWriter::new(format, header, output).map_err(convert_output_error)?;
-        Ok(Self { writer, last_ms, is_final, scope })
+        Ok(Self { writer, last_ms, is_final, page, scope })
     }
 
     pub fn add_movement(&mut self, mut movement: Movement) -> Result<(), ClientError> {
@@ -123,6 +131,13 @@ impl<W: Write> StatementBuilder<W> {
     }
 
     pub fn finish(self) -> Result<Statement, ClientError> {
+        let page_count = self.writer.count_pages();
+        if let Some((number, count)) = self.page.map(StatementPage::get_number).zip(page_count)
+            && u64::from(number) > count
+        {
+            let message = format!("page is {number}, and the statement has {count}");
+            return Err(ClientError::Invalid(ErrorCode::NotFound.with(message)));
+        }
         let summary = self.writer.finish().map_err(convert_output_error)?;
         Ok(Statement {
             summary,
@@ -130,6 +145,7 @@ impl<W: Write> StatementBuilder<W> {
             end_position: self.scope.positions.end,
             is_final: self.is_final,
             is_replacement: self.scope.is_reopened,
+            page_count,
         })
     }
 }

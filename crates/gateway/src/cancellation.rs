@@ -42,6 +42,12 @@ pub(crate) struct Record {
 }
 
 impl Record {
+    /// Makes the history checks below `min_ledger_size` stale.
+    pub fn from_revocation(min_ledger_size: u64) -> Self {
+        let withdrawal = Withdrawal { min_ledger_size, message: Vec::new(), delegation: None };
+        Self { withdrawal, cancelled_batches: Vec::new(), expires_at_ms: None }
+    }
+
     /// The id covers every field but the delegation, so a repetition on the same day gets the first receipt.
     fn into_batch(self, client: &Client, date: Date) -> Batch {
         let Self { withdrawal, cancelled_batches, expires_at_ms } = self;
@@ -96,9 +102,7 @@ impl Driver {
     /// Revokes every signature of a replaced journal, for the refusal of a message whose batch is unknown.
     pub(crate) async fn revoke_signatures(&self, time_ms: u64, sender: &impl RecordSender) -> Result<()> {
         if self.journal.has_lost_signatures().await? {
-            let min_ledger_size = self.compute_revoking_size()?;
-            let withdrawal = Withdrawal { min_ledger_size, message: Vec::new(), delegation: None };
-            let record = Record { withdrawal, cancelled_batches: Vec::new(), expires_at_ms: None };
+            let record = Record::from_revocation(self.compute_revoking_size()?);
             self.publish_record(record, time_ms, sender).await.context(REVOCATION_CAUSE)?;
             ensure!(
                 !self.journal.has_lost_signatures().await?,
@@ -122,14 +126,13 @@ impl Driver {
             return Ok(());
         };
         let min_ledger_size = if needs_revocation { self.compute_revoking_size()? } else { 0 };
-        let withdrawal = Withdrawal { min_ledger_size, message: Vec::new(), delegation: None };
         let cause = match needs_cancellation {
             true => "the date window has ended, and the ledger has not recorded the refusal yet",
             false => REVOCATION_CAUSE,
         };
         let cancelled_batches =
             Vec::from_iter(needs_cancellation.then(|| CancelledBatch::from_late_refusal(&payment.batch)));
-        let record = Record { withdrawal, cancelled_batches, expires_at_ms: None };
+        let record = Record { cancelled_batches, ..Record::from_revocation(min_ledger_size) };
         self.publish_record(record, time_ms, sender).await.context(cause)?;
         ensure!(find_record().await?.is_none(), "{cause}: the record had no effect");
         Ok(())

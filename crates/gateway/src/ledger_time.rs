@@ -3,10 +3,11 @@
 //! Ledger time decides every result, but a quorum of wrong clocks can move it ahead. The local clock is the
 //! only independent witness of that, so it can postpone a result, and never decides one.
 
-use std::time::Duration;
+use std::{fs, sync::LazyLock, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_client::get_unix_ms;
+use meridel_types::Hash;
 use tokio::{sync::watch, time::Instant};
 
 /// A lying leader reaches at most 125 s: voters accept a time that is 65 s ahead of their clocks, and two
@@ -36,14 +37,45 @@ pub(crate) fn check_ledger_time(ledger_time_ms: u64) -> Result<(), TimeAheadErro
 pub(crate) struct ProvisionalStart {
     local_ms: u64,
     epoch: u64,
+    boot_time: Option<BootTime>,
+}
+
+/// A time on the kernel's boot clock, which nobody can set, and which outlasts a process.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct BootTime {
+    boot_id: Hash,
+    uptime_ms: i64,
+}
+
+impl BootTime {
+    /// Returns `None` without Linux's `/proc`.
+    fn from_instant(instant: Instant) -> Option<Self> {
+        static ORIGIN: LazyLock<Option<(BootTime, Instant)>> = LazyLock::new(|| {
+            let boot_id =
+                Hash::digest_value("meridel/boot/1", &fs::read("/proc/sys/kernel/random/boot_id").ok()?);
+            let uptime_s: f64 = fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
+            Some((BootTime { boot_id, uptime_ms: (1000.0 * uptime_s) as i64 }, Instant::now()))
+        });
+        let (origin, start) = (*ORIGIN)?;
+        let [later_ms, earlier_ms] =
+            [instant - start, start - instant].map(|duration| duration.as_millis() as i64);
+        Some(Self { uptime_ms: origin.uptime_ms + later_ms - earlier_ms, ..origin })
+    }
+
+    /// Returns a lower bound of its age at `instant`. Another boot may be that of another machine.
+    fn find_min_age_ms(self, instant: Instant) -> Option<u64> {
+        let now = Self::from_instant(instant).filter(|now| now.boot_id == self.boot_id)?;
+        u64::try_from(now.uptime_ms - self.uptime_ms).ok()
+    }
 }
 
 impl ProvisionalStart {
-    /// Returns its age at `instant`, unless the local clock may have been corrected since. That is ruled out
-    /// while ledger time is still ahead. After a reset of ledger time, which ends an epoch, no other clock is left.
+    /// Returns its age at `instant`, if a clock shows it. The local clock counts only if it was not corrected since,
+    /// which is certain while ledger time is still ahead. After a reset of ledger time, which ends an epoch, no other is left.
     pub fn find_age_ms(&self, clock: &LedgerClock, instant: Instant) -> Option<u64> {
-        (clock.is_ahead() || clock.epoch != self.epoch)
-            .then(|| clock.convert_to_local_ms(instant).saturating_sub(self.local_ms))
+        let local_age_ms = (clock.is_ahead() || clock.epoch != self.epoch)
+            .then(|| clock.convert_to_local_ms(instant).saturating_sub(self.local_ms));
+        local_age_ms.max(self.boot_time.and_then(|boot_time| boot_time.find_min_age_ms(instant)))
     }
 }
 
@@ -76,7 +108,11 @@ impl LedgerClock {
     /// Returns `None` unless ledger time is ahead. The expiry has begun `age_ms` before `instant`.
     pub fn find_provisional_start(&self, instant: Instant, age_ms: u64) -> Option<ProvisionalStart> {
         let local_ms = self.convert_to_local_ms(instant).saturating_sub(age_ms);
-        self.is_ahead().then_some(ProvisionalStart { local_ms, epoch: self.epoch })
+        self.is_ahead().then(|| {
+            let boot_time = BootTime::from_instant(instant)
+                .map(|now| BootTime { uptime_ms: now.uptime_ms.saturating_sub_unsigned(age_ms), ..now });
+            ProvisionalStart { local_ms, epoch: self.epoch, boot_time }
+        })
     }
 }
 

@@ -32,6 +32,9 @@ const MAX_EARLY_BYTES: usize = 256 << 10;
 const MAX_ORDINARY_COUNT: usize = 1024;
 /// Ledger time is at most this far past that of a read that is still in use, unless a leader's clock jumps.
 const TIME_MARGIN_MS: u64 = 5000;
+/// A payment waits this long in ledger time for a signed copy that the gateway does not send. Its process may have
+/// been killed, so the gateway then revokes that signature.
+const FOREIGN_COPY_TIMEOUT_MS: u64 = 30_000;
 /// A held payment is checked daily, so that it meets a copy from another journal before the index forgets that.
 pub(crate) const MAX_HOLD_STEP_MS: u64 = meridel_types::DAY_MS;
 
@@ -98,6 +101,8 @@ pub(crate) struct Hold {
     pub restarts_expiry: bool,
     /// Whether only a barrier keeps the payment from being signed. It counts as due, which bounds their number.
     pub is_behind_barrier: bool,
+    /// Whether it waits for the record of its withdrawal.
+    pub is_withdrawing: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -153,6 +158,8 @@ struct Slot {
     progress: watch::Sender<Progress>,
     /// Whether the journal has its refusal. It never joins a chain again, so it delays no other payment.
     is_refused: bool,
+    /// The ledger time from which `FOREIGN_COPY_TIMEOUT_MS` counts.
+    foreign_wait_start_ms: Option<u64>,
     /// From its last failure.
     failure_code: Option<ErrorCode>,
     /// Is set when it joins its chain.
@@ -257,6 +264,8 @@ pub(crate) struct Queue {
     last_ledger_time_ms: u64,
     /// Whether a suspended payment is due within `TIME_MARGIN_MS` of the last round.
     is_near_barrier: bool,
+    /// Whether a payment has reached `FOREIGN_COPY_TIMEOUT_MS`.
+    needs_revocation: bool,
 }
 
 impl Backlog {
@@ -369,6 +378,7 @@ impl Queue {
                 due_since: (!is_suspended && !is_early).then_some(acceptance),
                 progress: watch::Sender::new(Progress::Pending { reason, earliest_ms: 0 }),
                 is_refused: false,
+                foreign_wait_start_ms: None,
                 failure_code: None,
                 link_number: 0,
                 abort_signal: None,
@@ -736,8 +746,9 @@ impl Queue {
     pub fn hold_payment(&mut self, checked: &Candidate, hold: Hold, cause: &str) {
         let Some(slot) = self.slots.get(&checked.sequence) else { return };
         let blocker = hold.blocker.map(|blocker| self.slots.get(&blocker));
-        let is_outdated =
-            checked.is_suspended != slot.candidate.is_suspended || blocker.is_some_and(|slot| slot.is_none());
+        let is_outdated = checked.is_suspended != slot.candidate.is_suspended
+            || (hold.is_withdrawing && !self.withdrawal_requests.contains(&checked.sequence))
+            || blocker.is_some_and(|slot| slot.is_none());
         let blocker_ms = blocker.flatten().map_or(0, |slot| slot.progress.borrow().get_earliest_ms());
         let earliest_ms = blocker_ms.max(checked.payment.window.get_earliest_ms());
         self.set_signed(checked.sequence, false);
@@ -751,7 +762,27 @@ impl Queue {
                 slot.due_since = hold.is_behind_barrier.then(|| slot.due_since.unwrap_or_else(Instant::now));
             });
             self.set_reason(checked.sequence, format!("held: {cause}"), earliest_ms);
+            self.update_foreign_wait(checked.sequence, hold.restarts_expiry && hold.blocker.is_none());
+            // An earlier payment gives way only to a signed copy. If that has ended, each would wait for the other.
+            if let Some(blocker) = hold.blocker.filter(|&blocker| blocker < checked.sequence)
+                && self.blockers.contains(&(checked.sequence, blocker))
+            {
+                self.end_hold(blocker);
+            }
         }
+    }
+
+    fn update_foreign_wait(&mut self, sequence: u64, is_waiting: bool) {
+        let (Some(slot), time_ms) = (self.slots.get_mut(&sequence), self.last_ledger_time_ms) else { return };
+        let start_ms = slot.foreign_wait_start_ms.unwrap_or(time_ms).min(time_ms);
+        let has_timed_out = is_waiting && time_ms - start_ms >= FOREIGN_COPY_TIMEOUT_MS;
+        slot.foreign_wait_start_ms = Some(start_ms).filter(|_| is_waiting && !has_timed_out);
+        self.needs_revocation |= has_timed_out;
+    }
+
+    /// Returns whether a payment has reached `FOREIGN_COPY_TIMEOUT_MS` since the last call.
+    pub fn take_revocation_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_revocation)
     }
 
     fn set_reason(&self, sequence: u64, reason: String, earliest_ms: u64) {
@@ -889,7 +920,35 @@ mod tests {
     }
 
     fn build_hold(until_ms: u64, is_behind_barrier: bool) -> Hold {
-        Hold { until_ms, blocker: None, restarts_expiry: !is_behind_barrier, is_behind_barrier }
+        Hold {
+            until_ms,
+            blocker: None,
+            restarts_expiry: !is_behind_barrier,
+            is_behind_barrier,
+            is_withdrawing: false,
+        }
+    }
+
+    #[test]
+    fn check_that_an_ended_withdrawal_request_has_outdated_holds_no_payment() {
+        let mut queue = build_queue(&[Priority::Normal; 2]);
+        let candidates = queue.list_candidates(10, Instant::now());
+        (0..2).for_each(|sequence| queue.insert_withdrawal_request(sequence));
+        queue.remove_withdrawal_request(1);
+        queue.end_hold(1);
+        let hold = Hold { restarts_expiry: false, is_withdrawing: true, ..build_hold(DAY_MS, false) };
+        candidates.iter().for_each(|candidate| queue.hold_payment(candidate, hold, ""));
+        assert_eq!(list_sequences(&mut queue, 10), [1]);
+    }
+
+    #[test]
+    fn two_copies_do_not_wait_for_each_other() {
+        let mut queue = build_queue(&[Priority::Normal; 2]);
+        let candidates = queue.list_candidates(10, Instant::now());
+        for (candidate, blocker) in std::iter::zip(&candidates, [1, 0]) {
+            queue.hold_payment(candidate, Hold { blocker: Some(blocker), ..build_hold(DAY_MS, false) }, "");
+        }
+        assert_eq!(list_sequences(&mut queue, 10), [0]);
     }
 
     fn list_sequences(queue: &mut Queue, ledger_time_ms: u64) -> Vec<u64> {

@@ -34,6 +34,7 @@ fn write_statement(format: StatementFormat, entry_count: u64) -> io::Result<()> 
         end_ms: TEST_TIME_MS + DAY_MS,
         is_final: true,
         is_replacement: false,
+        page: None,
         positions: 0..u64::MAX,
         time_zone: Default::default(),
     };

@@ -64,11 +64,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     for report in &reports {
         validate_xml(&Path::new(&xsd_directory).join("pacs.002.001.10.xsd"), &report.to_xml(TEST_TIME_MS))?;
     }
-    for (entries, is_final) in [(fixtures::build_entries(), true), (Vec::new(), false)] {
+    let page = meridel_iso20022::StatementPage::from_options(StatementFormat::Camt053, Some(2), Some(2))?;
+    for (entries, is_final, page) in [
+        (fixtures::build_entries(), true, None),
+        (fixtures::build_entries(), true, page),
+        (Vec::new(), false, None),
+    ] {
         let header = StatementHeader {
             is_final,
             is_replacement: is_final,
             credit_limit: 1,
+            page,
             ..fixtures::build_header()
         };
         for (format, version) in [(StatementFormat::Camt053, "08"), (StatementFormat::Camt053v2, "02")] {

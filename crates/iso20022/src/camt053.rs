@@ -8,7 +8,8 @@ use std::{
 use meridel_types::{BankId, Currency, Hash, find_returned_uetr};
 
 use crate::{
-    BusinessTimeZone, Movement, MovementSource, StatementHeader, StatementSummary, format_amount,
+    BusinessTimeZone, Movement, MovementSource, StatementHeader, StatementPage, StatementSummary,
+    format_amount,
     statement::build_input_error,
     xml_writer::{XmlWriter, convert_time, format_transfer_reference, has_country_code, is_version_4},
 };
@@ -76,6 +77,8 @@ pub(crate) struct CamtWriter<W> {
     output: W,
     entries: BufWriter<File>,
     entry_xml: XmlWriter,
+    /// The times of the first and the last entry.
+    entry_times_ms: Option<[u64; 2]>,
 }
 
 /// Formats the magnitude of an amount, or fails if the schema cannot represent it exactly.
@@ -310,24 +313,50 @@ fn compute_statement_digest(header: &StatementHeader) -> Hash {
     Hash::digest_value(domain, &(period, positions.start, positions.end))
 }
 
+#[derive(Clone, Copy)]
+struct PageEnds {
+    is_last_page: bool,
+    entry_times_ms: Option<[u64; 2]>,
+}
+
+fn write_pagination(
+    xml: &mut XmlWriter,
+    name: &'static str,
+    page: Option<StatementPage>,
+    is_last_page: bool,
+) {
+    let Some(page) = page else { return };
+    xml.open_element(name);
+    xml.write_text("PgNb", &page.get_number().to_string());
+    xml.write_text("LastPgInd", &is_last_page.to_string());
+    xml.close_element();
+}
+
 /// Builds the message up to its first entry. Its id and times depend on no clock and no node.
 fn build_preamble(
     schema: &Schema,
     header: &StatementHeader,
     account: &AccountFormat,
     summary: &StatementSummary,
+    PageEnds { is_last_page, entry_times_ms }: PageEnds,
 ) -> io::Result<XmlWriter> {
-    let &StatementHeader { start_ms, end_ms, is_final, .. } = header;
-    let digest = compute_statement_digest(header);
+    let &StatementHeader { start_ms, end_ms, is_final, page, .. } = header;
+    let mut digest = compute_statement_digest(header);
+    // An importer that does not know pages would drop all but the first if they shared an id.
+    if let Some(indexes) = page.map(StatementPage::get_indexes) {
+        digest = Hash::digest_value("meridel/statement-page/1", &(digest, indexes.start, indexes.end));
+    }
     let statement_id = &digest.to_string()[..32];
     let mut xml = XmlWriter::start_document(schema.message_name);
     xml.open_element("BkToCstmrStmt");
     xml.open_element("GrpHdr");
     xml.write_text("MsgId", statement_id);
     xml.write_text("CreDtTm", &format_time_in_seconds(account, end_ms));
+    write_pagination(&mut xml, "MsgPgntn", page.filter(|_| !schema.has_2019_elements), is_last_page);
     xml.close_element();
     xml.open_element("Stmt");
     xml.write_text("Id", statement_id);
+    write_pagination(&mut xml, "StmtPgntn", page.filter(|_| schema.has_2019_elements), is_last_page);
     // Statements of consecutive days have consecutive numbers.
     xml.write_text("ElctrncSeqNb", &header.time_zone.get_date(start_ms).0.to_string());
     xml.write_text("CreDtTm", &format_time_in_seconds(account, end_ms));
@@ -336,15 +365,19 @@ fn build_preamble(
     xml.write_text("ToDtTm", &format_time_in_seconds(account, header.get_last_ms()));
     xml.close_element();
     write_account(&mut xml, account);
-    let last_code = if is_final { "CLBD" } else { "ITBD" };
-    for (code, balance, time_ms) in [
-        ("OPBD", summary.opening_balance, start_ms),
-        (last_code, summary.closing_balance, header.get_last_ms()),
+    let [first_ms, last_ms] = entry_times_ms.unwrap_or([start_ms; 2]);
+    let (first_code, first_ms) =
+        if page.is_none_or(|page| page.get_number() == 1) { ("OPBD", start_ms) } else { ("ITBD", first_ms) };
+    let last_code = if is_final && is_last_page { "CLBD" } else { "ITBD" };
+    let last_ms = if is_last_page { header.get_last_ms() } else { last_ms };
+    for (code, balance, time_ms, is_current) in [
+        (first_code, summary.opening_balance, first_ms, false),
+        (last_code, summary.closing_balance, last_ms, is_last_page && !is_final),
     ] {
         xml.open_element("Bal");
         xml.write_text("Tp/CdOrPrtry/Cd", code);
         // A limit that the schema cannot represent must not fail the statement.
-        if code == "ITBD"
+        if is_current
             && header.credit_limit > 0
             && let Ok(limit) = format_magnitude(header.credit_limit.into(), header.exponent)
         {
@@ -375,18 +408,21 @@ impl<W: Write> CamtWriter<W> {
             output,
             entries,
             entry_xml: XmlWriter::start_fragment(ENTRY_DEPTH),
+            entry_times_ms: None,
         })
     }
 
     pub(crate) fn write_entry(&mut self, movement: &Movement) -> io::Result<()> {
+        self.entry_times_ms.get_or_insert([movement.time_ms; 2])[1] = movement.time_ms;
         let xml = &mut self.entry_xml;
         xml.text.clear();
         self.schema.write_entry(xml, &self.account, movement)?;
         self.entries.write_all(xml.text.as_bytes())
     }
 
-    pub(crate) fn finish(mut self, summary: &StatementSummary) -> io::Result<()> {
-        let mut xml = build_preamble(self.schema, &self.header, &self.account, summary)?;
+    pub(crate) fn finish(mut self, summary: &StatementSummary, is_last_page: bool) -> io::Result<()> {
+        let page_ends = PageEnds { is_last_page, entry_times_ms: self.entry_times_ms };
+        let mut xml = build_preamble(self.schema, &self.header, &self.account, summary, page_ends)?;
         self.output.write_all(std::mem::take(&mut xml.text).as_bytes())?;
         let mut entries = self.entries.into_inner()?;
         entries.rewind()?;

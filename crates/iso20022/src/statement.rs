@@ -38,6 +38,47 @@ impl FromStr for StatementFormat {
     }
 }
 
+/// One of the camt.053 messages of a statement that is too long for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StatementPage {
+    number: u32,
+    size: u32,
+}
+
+impl StatementPage {
+    /// About 90 MB.
+    pub const DEFAULT_SIZE: u32 = 50_000;
+    /// `PgNb` has five digits.
+    const MAX_NUMBER: u32 = 99_999;
+
+    /// Returns `None` for a whole statement. `size` is the number of entries on each page but the last.
+    pub fn from_options(
+        format: StatementFormat,
+        number: Option<u32>,
+        size: Option<u32>,
+    ) -> Result<Option<Self>, String> {
+        match (number, size.unwrap_or(Self::DEFAULT_SIZE)) {
+            (None, _) if size.is_none() => Ok(None),
+            _ if format == StatementFormat::Csv => Err("only camt.053 has pages".into()),
+            (Some(number @ 1..=Self::MAX_NUMBER), size @ 1..) => Ok(Some(Self { number, size })),
+            _ => {
+                Err(format!("expected a page from 1 to {}, and a page size of at least 1", Self::MAX_NUMBER))
+            }
+        }
+    }
+
+    pub fn get_number(self) -> u32 {
+        self.number
+    }
+
+    /// Returns the indexes of its entries in the statement.
+    pub(crate) fn get_indexes(self) -> Range<u64> {
+        let [start, end] =
+            [self.number - 1, self.number].map(|count| u64::from(count) * u64::from(self.size));
+        start..end
+    }
+}
+
 /// The account and the period. With the movements, it determines every byte of a statement.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StatementHeader {
@@ -61,6 +102,7 @@ pub struct StatementHeader {
     pub positions: Range<u64>,
     /// The zone of every date and time in the statement.
     pub time_zone: BusinessTimeZone,
+    pub page: Option<StatementPage>,
 }
 
 impl StatementHeader {
@@ -89,6 +131,8 @@ pub struct StatementWriter<W: Write> {
     header: StatementHeader,
     summary: StatementSummary,
     last_position: u64,
+    /// Also counts the entries on other pages.
+    entry_count: u64,
     backend: Backend<W>,
 }
 
@@ -119,7 +163,7 @@ impl<W: Write> StatementWriter<W> {
             credit_sum: 0,
             debit_sum: 0,
         };
-        Ok(Self { header, summary, last_position: 0, backend })
+        Ok(Self { header, summary, last_position: 0, entry_count: 0, backend })
     }
 
     /// Adds the bank's next movement of the period. One in another currency is skipped.
@@ -137,12 +181,21 @@ impl<W: Write> StatementWriter<W> {
             )));
         }
         self.last_position = position;
-        let summary = &mut self.summary;
+        let (index, summary) = (self.entry_count, &mut self.summary);
+        let indexes = self.header.page.map_or(0..u64::MAX, StatementPage::get_indexes);
+        self.entry_count += 1;
+        if index >= indexes.end {
+            return Ok(());
+        }
         summary.closing_balance = summary.closing_balance.checked_add(amount).ok_or_else(|| {
             build_input_error(format!(
                 "the balance overflows at position {position}; opening_balance is wrong"
             ))
         })?;
+        if index < indexes.start {
+            summary.opening_balance = summary.closing_balance;
+            return Ok(());
+        }
         if amount < 0 {
             summary.debit_count += 1;
             summary.debit_sum -= i128::from(amount);
@@ -156,10 +209,16 @@ impl<W: Write> StatementWriter<W> {
         }
     }
 
-    /// Completes and flushes the output.
+    /// Returns the number of pages that the movements so far fill, or `None` for a whole statement.
+    pub fn count_pages(&self) -> Option<u64> {
+        Some(self.entry_count.div_ceil(self.header.page?.size.into()).max(1))
+    }
+
+    /// Completes and flushes the output. The summary of a page covers only that page.
     pub fn finish(self) -> io::Result<StatementSummary> {
+        let is_last_page = self.header.page.is_none_or(|page| self.entry_count <= page.get_indexes().end);
         match self.backend {
-            Backend::Camt053(writer) => writer.finish(&self.summary)?,
+            Backend::Camt053(writer) => writer.finish(&self.summary, is_last_page)?,
             Backend::Csv(writer) => writer.finish(self.summary.closing_balance)?,
         }
         Ok(self.summary)

@@ -119,6 +119,7 @@ async fn consecutive_statements_add_up_to_the_balance() {
             period_ms: TEST_TIME_MS + 1000 * seconds.start..TEST_TIME_MS + 1000 * seconds.end,
             time_zone: BusinessTimeZone::default(),
             format: meridel_iso20022::StatementFormat::Csv,
+            page: None,
         };
         let statement = client.write_statement(&query, std::io::sink()).await.unwrap();
         assert_eq!(statement.summary.opening_balance, balance);
@@ -132,6 +133,7 @@ async fn consecutive_statements_add_up_to_the_balance() {
         period_ms: TEST_TIME_MS + DAY_MS..TEST_TIME_MS + 2 * DAY_MS,
         time_zone: BusinessTimeZone::default(),
         format: meridel_iso20022::StatementFormat::Camt053,
+        page: None,
     };
     let error = client.write_statement(&query, std::io::sink()).await.unwrap_err();
     assert!(

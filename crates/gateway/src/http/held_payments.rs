@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anyhow::anyhow;
 use axum::{
     Extension, Json,
     extract::{Path, Query, State},
@@ -62,18 +63,24 @@ pub(super) async fn withdraw_payment(
 ) -> HttpResult<Response> {
     let submitter = &gateway.submitter;
     tracing::info!(token = token.name, batch_id = truncate_batch_id(&batch_id), "received a withdrawal");
+    let mut reservation = gateway.copies.reserve_unknown().await;
     // The request comes first, so that the payment is not signed while this waits, or after it fails.
     let requested = match submitter.request_withdrawal(batch_id.clone(), None).await? {
         Withdrawal::Requested(stored) | Withdrawal::Withdrawn(stored) => Some(stored),
         _ => None,
     };
+    let (mut ledger, mut confirmation) = (None, Err(anyhow!("too many requests wait for the ledger")));
     // Another client may have sent the same batch, and the gateway with the current key may hold it too.
-    let scan = submitter.reader.scan_history().await;
-    let ledger = scan.as_ref().ok().copied();
-    let confirmation = match (scan, &requested) {
-        (Ok(ledger), Some(stored)) => submitter.confirm_withdrawal_with_timeout(stored, ledger).await,
-        (scan, _) => scan.map(drop).map_err(|error| anyhow::anyhow!(error.message)),
+    let confirm = async {
+        let scan = submitter.reader.scan_history().await;
+        ledger = scan.as_ref().ok().copied();
+        confirmation = match (scan, &requested) {
+            (Ok(ledger), Some(stored)) => submitter.confirm_withdrawal_with_timeout(stored, ledger).await,
+            (scan, _) => scan.map(drop).map_err(|error| anyhow!(error.message)),
+        };
     };
+    let transfer_count = requested.as_ref().map_or(0, |stored| stored.payment.batch.transfers.len());
+    reservation.wait_outside(transfer_count, confirm).await;
     check_fence(submitter.reader.is_fenced())?;
     let is_final = match ledger {
         Some(ledger) => !submitter.has_unrevoked_signatures(ledger.time_ms).await?,

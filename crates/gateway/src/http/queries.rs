@@ -15,7 +15,7 @@ use axum::{
 };
 use meridel_client::{LedgerStatus, StatementQuery};
 use meridel_index::{Freshness, HistoryIndex, IndexStatus, LookupKey};
-use meridel_iso20022::StatementFormat;
+use meridel_iso20022::{StatementFormat, StatementPage};
 use meridel_types::{Currency, Date, ErrorCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -51,6 +51,8 @@ pub(super) struct PeriodQuery {
     from: Date,
     to: Option<Date>,
     format: Option<StatementFormat>,
+    page: Option<u32>,
+    page_size: Option<u32>,
     #[serde(default)]
     allow_stale: bool,
 }
@@ -134,11 +136,14 @@ pub(super) async fn get_statement(
     State(gateway): State<Arc<Gateway>>,
     Query(query): Query<PeriodQuery>,
 ) -> HttpResult<Response> {
-    let PeriodQuery { currency, from, to, format, allow_stale } = query;
+    let PeriodQuery { currency, from, to, format, page, page_size, allow_stale } = query;
     let format = format.unwrap_or(StatementFormat::Camt053);
+    let page = StatementPage::from_options(format, page, page_size)
+        .map_err(|cause| ErrorCode::Malformed.with(cause))?;
     let time_zone = gateway.business_time_zone.clone();
     let period_ms = time_zone.get_period_ms(from, to.unwrap_or(from));
-    let query = StatementQuery { bank: gateway.client.get_bank(), currency, period_ms, time_zone, format };
+    let query =
+        StatementQuery { bank: gateway.client.get_bank(), currency, period_ms, time_zone, format, page };
     let convert_io_error =
         |error| ErrorCode::Unavailable.with(format!("cannot buffer the statement: {error}"));
     let permit = Arc::new(gateway.history.acquire_statement_permit()?);
@@ -159,6 +164,10 @@ pub(super) async fn get_statement(
         (CONTENT_LENGTH, length.to_string()),
         (HeaderName::from_static("meridel-statement-final"), statement.is_final.to_string()),
         (HeaderName::from_static("meridel-statement-replacement"), statement.is_replacement.to_string()),
+        (
+            HeaderName::from_static("meridel-statement-page-count"),
+            statement.page_count.unwrap_or(1).to_string(),
+        ),
     ];
     let reader = InspectReader::new(tokio::fs::File::from_std(file), move |_| {
         let _permit = &permit;

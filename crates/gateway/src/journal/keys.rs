@@ -82,6 +82,8 @@ pub(super) enum Table {
     ForeignDebits = 61,
     /// The `StreakRecord` at the end of the last scan.
     Streak = 70,
+    /// By token name: the day of its last new payment.
+    LastUsageDay = 71,
 
     // The conversion empties the rest.
     /// From versions 2 to 4: the number of commits.

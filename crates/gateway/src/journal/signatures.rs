@@ -10,6 +10,7 @@ use super::{
     records::{Records, Trailing},
     retention::PRUNED_PER_OPERATION,
     streak::{Streak, find_streak},
+    withdrawals::read_min_check_size,
 };
 use crate::identity::{Digest, Identity};
 
@@ -58,8 +59,8 @@ fn build_key(signed_hash: Hash) -> Vec<u8> {
     Table::Signed.build_key(&[&signed_hash.0])
 }
 
-/// Returns `None` also if the index shows that the streak of the copies has ended. One that was ordered
-/// before that is in the index too.
+/// Returns `None` also if the index shows that the copies are revoked, or that their streak has ended. One that
+/// was ordered before that is in the index too.
 pub(super) fn find_signature(records: Records, signed_hash: Hash) -> Result<Option<SignedCopies>> {
     let Some((last_ms, Trailing(rest))) = records.find_value::<SignatureRecord>(&build_key(signed_hash))?
     else {
@@ -68,12 +69,9 @@ pub(super) fn find_signature(records: Records, signed_hash: Hash) -> Result<Opti
     let (ledger_size, validity) = rest.map_or((0, None), |(ledger_size, validity)| (ledger_size, validity.0));
     let (streak, transactions) =
         validity.map_or((None, None), |validity| (validity.streak, validity.transactions));
-    Ok((streak.is_none() || streak == find_streak(records)?).then_some(SignedCopies {
-        last_ms,
-        ledger_size,
-        streak,
-        transactions,
-    }))
+    let is_valid =
+        ledger_size >= read_min_check_size(records)? && (streak.is_none() || streak == find_streak(records)?);
+    Ok(is_valid.then_some(SignedCopies { last_ms, ledger_size, streak, transactions }))
 }
 
 /// Adds `copy` of a batch whose date window ends at `window_end_ms`.
@@ -126,17 +124,10 @@ pub(super) fn remove_signature(records: Records, signed_hash: Hash) -> Result<()
     records.remove_key(&build_key(signed_hash))
 }
 
-/// Forgets the signed copies if `min_ledger_size` has made all of them stale, or `time_ms` late.
-pub(super) fn remove_revoked_signature(
-    records: Records,
-    signed_hash: Hash,
-    min_ledger_size: u64,
-    time_ms: u64,
-) -> Result<()> {
+/// Forgets the signed copies if all of them are late at `time_ms`.
+pub(super) fn remove_late_signature(records: Records, signed_hash: Hash, time_ms: u64) -> Result<()> {
     match find_signature(records, signed_hash)? {
-        Some(copies) if copies.ledger_size < min_ledger_size || copies.last_ms < time_ms => {
-            remove_signature(records, signed_hash)
-        }
+        Some(copies) if copies.last_ms < time_ms => remove_signature(records, signed_hash),
         _ => Ok(()),
     }
 }

@@ -36,6 +36,25 @@ pub(super) fn store_usage(records: Records, token: &[u8], day: Date, used: &Tota
     records.put_value(&build_key(token, day), used)
 }
 
+fn add_totals(totals: &mut Totals, added: Totals) {
+    added.into_iter().for_each(|(currency, amount)| *totals.entry(currency).or_default() += amount);
+}
+
+/// If ledger time has returned to an earlier `day`, adds to it what the token has used while that time was ahead.
+/// The later days keep their usage, since an estimate of ledger time can also cross midnight twice.
+fn carry_usage_back(records: Records, token: &[u8], day: Date) -> Result<()> {
+    let key = Table::LastUsageDay.build_key(&[token]);
+    let last_day = records.find_value::<Date>(&key)?;
+    if let Some(last_day) = last_day.filter(|&last_day| last_day > day) {
+        let mut used = find_usage(records, token, day)?.unwrap_or_default();
+        for later_day in day.0 + 1..=last_day.0 {
+            add_totals(&mut used, find_usage(records, token, Date(later_day))?.unwrap_or_default());
+        }
+        store_usage(records, token, day, &used)?;
+    }
+    if last_day == Some(day) { Ok(()) } else { records.put_value(&key, &day) }
+}
+
 /// Adds a new payment to the usage, or returns why it exceeds `limits`.
 pub(super) fn charge_token(
     records: Records,
@@ -46,11 +65,12 @@ pub(super) fn charge_token(
     let (Ok(()), Some((token, day))) = (&check, find_account(payment.origin.as_ref())) else {
         return Ok(check);
     };
+    carry_usage_back(records, token, day)?;
     let (mut used, added) =
         (find_usage(records, token, day)?.unwrap_or_default(), sum_amounts(&payment.batch.transfers));
     let check = limits.check_daily_totals(&used, &added);
     if check.is_ok() {
-        added.into_iter().for_each(|(currency, amount)| *used.entry(currency).or_default() += amount);
+        add_totals(&mut used, added);
         store_usage(records, token, day, &used)?;
     }
     Ok(check)

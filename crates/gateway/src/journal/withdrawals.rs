@@ -15,7 +15,7 @@ use super::{
     payments::{find_payment, list_payments, record_result},
     pending::{Decision, Event, Pending, apply_event, is_pending_and},
     records::{Records, Trailing},
-    signatures::{find_signature, remove_revoked_signature},
+    signatures::{find_signature, remove_late_signature},
 };
 use crate::{
     classification::{KnownBatch, Status},
@@ -250,7 +250,7 @@ pub(super) fn record_published_withdrawal(
             continue;
         }
         // The journal that withdrew it may have been an older copy, without this one's signature.
-        remove_revoked_signature(records, compute_signed_hash(&payment.batch), min_ledger_size, time_ms)?;
+        remove_late_signature(records, compute_signed_hash(&payment.batch), time_ms)?;
         if !KnownReader::new(records, Some(time_ms)).was_sent(&payment)? {
             let result = PaymentResult::Refused(Refusal::from_withdrawal());
             record_result(records, sequence, &payment, result, time_ms)?;

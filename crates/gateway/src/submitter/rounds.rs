@@ -75,7 +75,8 @@ fn find_hold<'a>(
     let until_ms = until_ms.min(time_ms + MAX_HOLD_STEP_MS).min(late_ms.unwrap_or(u64::MAX));
     let restarts_expiry = matches!(verdict, Verdict::Wait(Delay::Behind { .. }));
     let is_behind_barrier = matches!(verdict, Verdict::Wait(Delay::NoKey { .. }));
-    Some((Hold { until_ms, blocker, restarts_expiry, is_behind_barrier }, cause))
+    let is_withdrawing = matches!(verdict, Verdict::Wait(Delay::WithdrawalRequested));
+    Some((Hold { until_ms, blocker, restarts_expiry, is_behind_barrier, is_withdrawing }, cause))
 }
 
 impl Submitter {

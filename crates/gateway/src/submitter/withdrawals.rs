@@ -204,6 +204,14 @@ impl Submitter {
 
     async fn complete_withdrawals(self: &Arc<Self>) -> Result<()> {
         self.finish_scanned_withdrawals().await?;
+        // In a halt, the nodes may hold that copy, and it gets another timeout.
+        if self.lock_queue().take_revocation_request() && !self.reader.is_halted() {
+            let ledger = self.reader.scan_history().await?;
+            tracing::warn!("revoking the signature of a batch that `meridel submit` has not completed");
+            self.driver
+                .publish_record(Record::from_revocation(ledger.size + 1), ledger.time_ms, &**self)
+                .await?;
+        }
         let requests = self.lock_queue().list_withdrawal_requests();
         if requests.is_empty() && self.driver.journal.list_unpublished_withdrawals().await?.is_empty() {
             return Ok(());

@@ -87,3 +87,20 @@ fn lookups_take_one_key_and_answer_without_a_quorum_on_request() {
     ));
     assert!(statement.text.contains("ITBD") && statement.list_elements("Ntry").len() == 2, "{statement:?}");
 }
+
+#[apply(register_test!)]
+fn statement_is_served_in_pages() {
+    let cluster = Cluster::start_at_noon();
+    cluster.submit_batch(cluster.build_batch("three", &[(0, 1), (0, 2), (0, 3)]));
+    let gateway = cluster.start_gateway(0);
+    let get_page =
+        |query: &str| gateway.get_path(&format!("/v1/statement?currency=EUR&from={}&{query}", get_date()));
+    let [first, last] = ["page=1&page_size=2", "page=2&page_size=2"].map(get_page);
+    assert_eq!(
+        (first.list_elements("NtryRef"), first.list_elements("LastPgInd")),
+        (vec!["0-0", "0-1"], vec!["false"])
+    );
+    assert_eq!((last.list_elements("NtryRef"), last.list_elements("LastPgInd")), (vec!["0-2"], vec!["true"]));
+    let queries = ["page=2", "page=0", "page=1&page_size=0", "page_size=2", "page=1&format=csv"];
+    assert_eq!(queries.map(|query| get_page(query).status), [404, 400, 400, 400, 400]);
+}

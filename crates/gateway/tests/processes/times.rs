@@ -466,6 +466,20 @@ fn restart_while_ledger_time_is_ahead_lengthens_no_expiry() {
     }
 }
 
+/// The wall clocks alone cannot tell this from a local clock that was behind, and is now corrected.
+#[apply(register_test!)]
+fn expiry_counts_while_the_gateway_is_stopped_and_the_lead_of_ledger_time_ends() {
+    let (mut cluster, config) = (Cluster::start_at_noon(), format!("{CONFIG}expires_in_s = 5"));
+    cluster.advance_ledger_time(HOUR_S);
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(1, "")).status, 202);
+    gateway.assert_waits_for_ledger_time("m1");
+    drop(gateway);
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    cluster.advance_clock(HOUR_S - 100);
+    assert_eq!(wait_for_code(&cluster.try_start_gateway(0, &config).unwrap(), 1), "TM01");
+}
+
 #[apply(register_test!)]
 fn csv_statement_of_a_reopened_day_is_marked_as_a_replacement() {
     let mut cluster = Cluster::start_at_noon();

@@ -134,6 +134,24 @@ fn daily_amount_outlasts_a_wrong_clock_and_a_reset_of_ledger_time() {
 }
 
 #[apply(register_test!)]
+fn amounts_from_while_all_clocks_were_ahead_count_on_the_day_of_the_reset() {
+    let mut cluster = Cluster::start_at_noon();
+    let config = format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000");
+    let post = |gateway: &Caller, batch_id, amount| {
+        gateway.post_json("", &build_json(batch_id, &[(0, amount)])).status
+    };
+    cluster.advance_clock(2 * DAY_S);
+    assert_eq!(post(&cluster.try_start_gateway(0, &config).unwrap(), "ahead", 600), 200);
+    cluster.advance_clock(-2 * DAY_S);
+    cluster.reset_time(&cluster.start_gateway(1));
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!([post(&gateway, "over", 401), post(&gateway, "rest", 400)], [403, 200]);
+    drop(gateway);
+    cluster.advance_clock(DAY_S);
+    assert_eq!(post(&cluster.try_start_gateway(0, &config).unwrap(), "next", 1000), 200);
+}
+
+#[apply(register_test!)]
 fn retry_of_a_batch_that_another_client_has_just_paid_is_free() {
     let cluster = Cluster::start_at_noon();
     let gateway =

@@ -1,4 +1,9 @@
-//! Copies of one payment that two journals of a bank have in flight together.
+//! Copies of one payment that two programs of a bank have signed, or have in flight together.
+
+use std::{sync::Arc, time::Instant};
+
+use meridel_gateway::{driver::Driver, journal::Journal, message::FileParser};
+use meridel_types::{Batch, ErrorCode};
 
 use crate::{failover::start_second_site, fixture::*};
 
@@ -57,4 +62,35 @@ fn two_journals_pay_a_transaction_id_once() {
         let expected: &[&str] = if expected_count == 2 { &["ACSC"] } else { &["AM05", "DU03"] };
         assert!(codes[0] == "ACSC" && expected.contains(&&*codes[1]), "case {index}: {codes:?}");
     }
+}
+
+/// Does what `meridel submit` does until it would send `message`. Returns the signed batch.
+fn sign_without_sending(cluster: &Cluster, message: &str) -> Batch {
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let (journal, exit) = Journal::open(&client, &cluster.get_journal_path(0), None).unwrap();
+    let parsed =
+        FileParser::new(client.clone()).parse_without_members(message.as_bytes(), &Default::default());
+    let (payment, driver) = (Arc::new(parsed.unwrap().unwrap().payment), Driver::new(client, journal));
+    let signed = std::sync::OnceLock::new();
+    runtime.block_on(async {
+        let keep_batch = |batch| {
+            signed.get_or_init(|| batch);
+            async { anyhow::bail!("killed") }
+        };
+        driver.settle_payment(&payment, Instant::now(), 3_600_000, keep_batch).await.unwrap_err();
+        driver.into_journal().close(exit).await.unwrap();
+    });
+    Batch::clone(signed.get().unwrap())
+}
+
+/// The clocks are not shifted, since the command runs in this process. Midnight only ends the wait sooner.
+#[apply(register_test!)]
+fn copy_behind_a_killed_command_revokes_its_signature_and_settles() {
+    let cluster = Cluster::start();
+    let abandoned = sign_without_sending(&cluster, &build_message("killed", "T", 1, "A"));
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_message("copy", "T", 1, "A")).status, 202);
+    gateway.wait_for_position("copy");
+    assert_eq!(cluster.find_refusal_code(abandoned), Some(ErrorCode::StaleHistoryCheck));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
 }

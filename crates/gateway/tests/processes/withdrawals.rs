@@ -362,3 +362,22 @@ fn conversion_cancels_the_copies_of_withdrawals_of_0_4_0() {
         [Some(ErrorCode::Cancelled); 3]
     );
 }
+
+/// Each request holds a copy of the payment while it waits for the ledger.
+#[apply(register_test!)]
+fn withdrawals_that_wait_hold_a_bounded_number_of_transfers() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let transfers = Vec::from_iter((1..=10_000).map(|number| (number, 1)));
+    let message = add_elements(&build_pacs("pacs.009", "large", &transfers), &format_value_date(3));
+    assert_eq!(gateway.post_xml("wait_ms=0", &message).status, 202);
+    cluster.devnet.get_nodes().iter().for_each(|node| node.pause().unwrap());
+    let answers = std::thread::scope(|scope| {
+        let calls = Vec::from_iter((0..60).map(|_| scope.spawn(|| gateway.withdraw_payment("large"))));
+        Vec::from_iter(calls.into_iter().map(|call| call.join().unwrap()))
+    });
+    assert!(answers.iter().all(|answer| answer.status == 503), "{answers:?}");
+    assert!(answers.iter().any(|answer| answer.text.contains("too many requests")), "{answers:?}");
+    cluster.devnet.get_nodes().iter().for_each(|node| node.resume().unwrap());
+    assert_eq!(gateway.confirm_withdrawal("large"), 200);
+}

@@ -168,5 +168,5 @@ impl Fixture {
 
 fn build_statement_query(period_ms: Range<u64>) -> StatementQuery {
     let (time_zone, format) = (BusinessTimeZone::default(), StatementFormat::Csv);
-    StatementQuery { bank: get_bank(0), currency: get_euro(), period_ms, time_zone, format }
+    StatementQuery { bank: get_bank(0), currency: get_euro(), period_ms, time_zone, format, page: None }
 }

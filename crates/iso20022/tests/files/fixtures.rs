@@ -79,6 +79,7 @@ pub fn build_header() -> StatementHeader {
         end_ms: start_ms + DAY_MS,
         is_final: true,
         is_replacement: false,
+        page: None,
         positions: 0..u64::MAX,
         time_zone: Default::default(),
     }

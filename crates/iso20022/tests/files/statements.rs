@@ -1,7 +1,7 @@
 use meridel_iso20022::{
     BusinessTimeZone,
     StatementFormat::{Camt053, Camt053v2, Csv},
-    StatementHeader, format_notification, list_movements,
+    StatementHeader, StatementPage, format_notification, list_movements,
 };
 use meridel_types::{
     Batch, EntryBody,
@@ -79,6 +79,26 @@ fn an_open_period_has_an_interim_balance_and_its_own_id() {
     assert_ne!(select_texts(&open, "Stmt/Id"), select_texts(&closed, "Stmt/Id"));
     let csv = write_statement(Csv, interim_header, &build_entries()).unwrap();
     assert!(csv.contains("\ninterim_balance,") && !csv.contains("closing_balance"), "{csv}");
+}
+
+#[test]
+fn pages_have_each_entry_once_and_chain_their_balances() {
+    for (format, pagination) in [(Camt053, "StmtPgntn"), (Camt053v2, "MsgPgntn")] {
+        let write = |number: Option<u32>| {
+            let page = StatementPage::from_options(format, number, number.map(|_| 2)).unwrap();
+            write_statement(format, StatementHeader { page, ..build_header() }, &build_entries()).unwrap()
+        };
+        let (whole, pages) = (write(None), [1, 2, 3].map(Some).map(write));
+        let select = |path: &str| pages.each_ref().map(|xml| select_texts(xml, path)).concat();
+        assert_eq!(select("NtryRef"), select_texts(&whole, "NtryRef"));
+        assert_eq!(select("CdOrPrtry/Cd"), ["OPBD", "ITBD", "ITBD", "ITBD", "ITBD", "CLBD"]);
+        assert_eq!(select("Bal/Amt"), ["1000.00", "250.05", "250.05", "247.00", "247.00", "247.40"]);
+        assert_eq!(select("TtlNtries/NbOfNtries"), ["2", "2", "1"]);
+        assert_eq!(select(&format!("{pagination}/PgNb")), ["1", "2", "3"]);
+        assert_eq!(select("LastPgInd"), ["false", "false", "true"]);
+        let ids = [select("Stmt/Id"), select_texts(&whole, "Stmt/Id")].concat();
+        assert_eq!(std::collections::HashSet::<_>::from_iter(ids).len(), 4);
+    }
 }
 
 #[test]
