@@ -1,7 +1,7 @@
 //! Balances, credit limits and transfers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{Account, BankAccounts, BankId, Controls, Currency, MotionRejection, Outcome};
+use meridel_types::{Account, BankAccounts, BankId, Controls, Currency, Hash, MotionRejection, Outcome};
 
 use crate::shared_tree::SharedTree;
 
@@ -28,6 +28,22 @@ impl Accounts {
 
     fn find_account(&self, member_index: usize, currency: Currency) -> Option<Account> {
         find_indexed_account(&self.0[member_index], currency).map(|(_, account)| account)
+    }
+
+    pub fn set_queue_hash(&mut self, member_index: usize, queue_hash: Option<Hash>) {
+        self.0[member_index].queue_hash = queue_hash;
+    }
+
+    /// Returns what the account can pay: its balance plus its credit limit.
+    pub fn find_funds(&self, member_index: usize, currency: Currency) -> Option<i128> {
+        self.find_account(member_index, currency)
+            .map(|account| i128::from(account.balance) + i128::from(account.credit_limit))
+    }
+
+    /// Returns true if the account exists, and `change` does not overflow its balance.
+    pub fn can_change_balance(&self, member_index: usize, currency: Currency, change: i64) -> bool {
+        self.find_account(member_index, currency)
+            .is_some_and(|account| account.balance.checked_add(change).is_some())
     }
 
     /// Returns the account, which is opened empty if the member has none in `currency`.

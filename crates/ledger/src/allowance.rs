@@ -13,6 +13,8 @@ const MINUTE_MS: u64 = 60_000;
 const UNSETTLED_DIVISOR: u64 = 64;
 /// A duplicate UETR makes every node read a page of its table, which counts against the minute too.
 const DUPLICATE_UETR_BYTES: u64 = 4096;
+/// A queued transfer pays for its record in a resolution, which is free.
+const QUEUED_TRANSFER_BYTES: u64 = 400;
 
 /// The bytes of the newest period of ledger time that has any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -82,8 +84,9 @@ impl Usage {
             BatchResult::Conflict | BatchResult::Expired => 0,
         };
         let unsettled_count = transfer_count - count_outcomes(Outcome::Settled);
-        let unsettled_bytes = length * unsettled_count / transfer_count.max(1);
-        self.total.add_bytes(length, time_ms);
+        let queued_bytes = count_outcomes(Outcome::Queued) * QUEUED_TRANSFER_BYTES;
+        let unsettled_bytes = length * unsettled_count / transfer_count.max(1) + queued_bytes;
+        self.total.add_bytes(length + queued_bytes, time_ms);
         self.unsettled.add_bytes(
             unsettled_bytes + count_outcomes(Outcome::DuplicateUetr) * DUPLICATE_UETR_BYTES,
             time_ms,

@@ -24,6 +24,9 @@ impl Ledger {
         } else {
             BatchResult::Executed(self.execute_transfers(batch, debtor, records, index)?)
         };
+        if let (Some(batch_position), BatchResult::Executed(_)) = (batch.cancelled_position, &result) {
+            Arc::make_mut(&mut self.queues).cancel_batch(debtor, batch_position);
+        }
         let position = self.get_size();
         match Arc::make_mut(&mut self.rules) {
             Rules::Version1(journals) => journals.record_batch(batch, position),
@@ -64,12 +67,15 @@ impl Ledger {
             };
             records.mark_settled_uetrs(batch.debtor, &uetrs, self.time_ms, &mut were_settled);
         }
-        let is_atomic = batch.atomic || (rejects_copy && were_settled.contains(&true));
+        let has_waiting_uetr =
+            self.queues.has_any_uetr(debtor, batch.transfers.iter().filter_map(|transfer| transfer.uetr));
+        let is_atomic = batch.atomic || (rejects_copy && (has_waiting_uetr || were_settled.contains(&true)));
+        let (can_wait, position) = (batch.can_wait(), self.get_size());
         let mut were_settled = were_settled.into_iter();
         let (accounts, end_day) = (Arc::make_mut(&mut self.accounts), compute_uetr_end_day(self.time_ms));
         let (mut outcomes, mut replaced) = (Vec::with_capacity(batch.transfers.len()), Vec::new());
         let debtor_controls = accounts.get_controls(debtor);
-        for transfer in &batch.transfers {
+        for (transfer_index, transfer) in batch.transfers.iter().enumerate() {
             let key = transfer.uetr.map(|uetr| UetrKey::new(batch.debtor, uetr));
             let creditor = self.registry.find_member_index(transfer.creditor);
             let blocked =
@@ -83,8 +89,27 @@ impl Ledger {
                         Outcome::DuplicateUetr
                     }
                 }
+                _ if (has_waiting_uetr || can_wait)
+                    && self.queues.has_any_uetr(debtor, transfer.uetr.into_iter()) =>
+                {
+                    Outcome::WaitingUetr
+                }
                 (_, Some(outcome), _) => outcome,
                 (.., None) => Outcome::UnknownCreditor,
+                (.., Some(creditor))
+                    if can_wait && self.queues.must_wait(accounts, batch, transfer, [debtor, creditor]) =>
+                {
+                    if is_atomic {
+                        Outcome::AtomicBatchRejected
+                    } else {
+                        Arc::make_mut(&mut self.queues).admit_transfer(
+                            batch,
+                            position,
+                            transfer_index,
+                            [debtor, creditor],
+                        )
+                    }
+                }
                 (.., Some(creditor)) => {
                     match accounts.apply_transfer(debtor, creditor, transfer.currency, transfer.amount) {
                         Outcome::UnknownAccount

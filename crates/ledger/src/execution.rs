@@ -5,7 +5,8 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use meridel_types::{
     BatchKey, BatchRecord, Decision, Entry, EntryBody, ExclusionCause, ExecutedEntry, Hash, Item, Motion,
-    MotionAction, SignedBatch, derive_index_updates, derive_transaction_records, encode, merkle,
+    MotionAction, Outcome, SignedBatch, compute_uetr_end_day, derive_index_updates,
+    derive_transaction_records, encode, merkle,
 };
 
 use crate::{
@@ -13,6 +14,7 @@ use crate::{
     accounts::Accounts,
     admission::{DisplacedRetries, NewBatch},
     governance::{ExecutedMotion, Governance},
+    index::UetrKey,
     motions::MotionExecutor,
     rules::Rules,
     state::Registry,
@@ -114,6 +116,62 @@ impl Execution {
         self.execute_item(item, index, DisplacedRetries::RecordAsConflict)
     }
 
+    /// Appends the resolution, if it ends any transfer. Each block ends with this call. A replay knows no blocks,
+    /// and makes it where the history has a resolution.
+    pub fn resolve_queues(&mut self) {
+        let ledger = &mut self.block.ledger;
+        let time_ms = ledger.time_ms;
+        if !ledger.can_resolve() || !ledger.queues.needs_resolution(&ledger.accounts, time_ms) {
+            return;
+        }
+        let reset_position = ledger.rules.get_time_resets().last().map_or(0, |reset| reset.position);
+        let transfers = Arc::make_mut(&mut ledger.queues).resolve_transfers(
+            &mut ledger.accounts,
+            time_ms,
+            reset_position,
+        );
+        if transfers.is_empty() {
+            return;
+        }
+        for queued in &transfers {
+            if let (Some(uetr), Outcome::Settled) = (queued.transfer.uetr, queued.outcome) {
+                self.records.replace_uetr(UetrKey::new(queued.debtor, uetr), compute_uetr_end_day(time_ms));
+            }
+        }
+        if let Rules::Versioned { state, .. } = Arc::make_mut(&mut ledger.rules) {
+            state.record_resolution(time_ms);
+        }
+        self.append_entry(EntryBody::Resolution { transfers }, None);
+    }
+
+    /// Executes what yields `entry`, at its time, as [`Self::apply_ordered_item`] does. The caller compares the entries.
+    pub fn apply_ordered_entry<I: BatchIndex>(
+        &mut self,
+        entry: &Entry,
+        index: &I,
+    ) -> Result<Result<(), Unorderable>, I::Error> {
+        self.start_entry(entry).map_or(Ok(Ok(())), |item| self.apply_ordered_item(&item, index))
+    }
+
+    /// Like [`Self::apply_ordered_entry`], with the checks of [`Self::apply_certified_item`].
+    pub fn apply_certified_entry<I: BatchIndex>(
+        &mut self,
+        entry: &Entry,
+        index: &I,
+    ) -> Result<Result<(), Unorderable>, I::Error> {
+        self.start_entry(entry).map_or(Ok(Ok(())), |item| self.apply_certified_item(&item, index))
+    }
+
+    /// Returns the item of `entry`, or executes its resolution.
+    fn start_entry(&mut self, entry: &Entry) -> Option<Item> {
+        self.advance_time(entry.time_ms);
+        let item = entry.to_item();
+        if item.is_none() {
+            self.resolve_queues();
+        }
+        item
+    }
+
     fn apply_unchecked_item<I: BatchIndex>(
         &mut self,
         item: &Item,
@@ -209,6 +267,9 @@ impl Execution {
             ledger.frontier.push_and_visit(executed.leaf_hash, |node| tree_nodes.push(node));
         }
         ledger.unhashed_count = 0;
+        if ledger.queues.has_outdated_hashes() {
+            Arc::make_mut(&mut ledger.queues).update_hashes(Arc::make_mut(&mut ledger.accounts));
+        }
         ExecutedBlock { ledger, entries, tree_nodes, records: Arc::new(self.records), has_displaced_retry }
     }
 }
@@ -252,6 +313,7 @@ impl Ledger {
             state.set_policy(policy);
             if matches!(decision, Decision::Applied { .. }) {
                 state.extension.record_applied_motion(&motion.action, time_ms);
+                Arc::make_mut(&mut self.queues).record_applied_motion(&motion.action, &self.registry);
             }
         }
         decision

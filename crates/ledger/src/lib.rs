@@ -1,7 +1,8 @@
 //! The deterministic state machine that the voters replicate. It does no I/O.
 //!
 //! A [`Ledger`] is the state after one block, and is cheap to clone. An [`Execution`] applies
-//! items to it, and each item yields exactly one entry of the history.
+//! items to it, and each item yields exactly one entry of the history. A block can end with one
+//! more entry, the resolution of its waiting transfers.
 
 mod accounts;
 mod admission;
@@ -17,6 +18,7 @@ mod journals;
 mod motions;
 mod policy;
 mod rules;
+mod settlement;
 mod shared_tree;
 mod state;
 mod streaks;

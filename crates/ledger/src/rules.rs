@@ -41,7 +41,7 @@ pub(crate) struct State {
     policy_hash: Option<Hash>,
     /// By member index, up to the last member that has had a batch ordered.
     usages: SharedTree<Usage>,
-    /// No batch since the last reset of ledger time has a later time.
+    /// No batch or resolution since the last reset of ledger time has a later time.
     last_batch_ms: u64,
     /// Encoded after the rest, if the rules have it.
     #[borsh(skip)]
@@ -172,6 +172,11 @@ impl State {
         self.last_batch_ms = time_ms;
     }
 
+    /// The UETRs that a resolution settles stay in the duplicate window as those of a batch do.
+    pub fn record_resolution(&mut self, time_ms: u64) {
+        self.last_batch_ms = time_ms;
+    }
+
     /// Returns the time at which the epoch starts that follows a closing state of `size` and `time_ms`.
     pub fn open_next_epoch(&mut self, version: u8, size: u64, time_ms: u64) -> u64 {
         self.set_epoch_version(version);
@@ -267,8 +272,7 @@ fn is_item_supported(rule_set: RuleSet, item: &Item) -> bool {
         Item::Batch(batch) => {
             (rule_set.has_cancellations
                 || (batch.cancellation.is_none() && batch.utc_offset_minutes.is_none()))
-                && !batch.can_wait()
-                && batch.cancelled_position.is_none()
+                && (rule_set.has_queue || (!batch.can_wait() && batch.cancelled_position.is_none()))
                 && (rule_set.has_messages || batch.message.is_none())
                 && (rule_set.has_streaks || batch.signer.is_none())
                 && (rule_set.has_sender_state

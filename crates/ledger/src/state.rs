@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use meridel_types::{
     Allowance, BankAccounts, BankId, Controls, Error, ErrorCode, Genesis, Halt, Hash, LeafPath,
     LedgerCommitment, MemberRecord, MemberStatus, Membership, MembershipDelta, PreparedKey, PublicKey,
-    StateSummary, Voter, compute_members_hash, merkle::Frontier,
+    QueuedTransfer, StateSummary, Voter, compute_members_hash, merkle::Frontier,
 };
 
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
     governance::Governance,
     policy::Policy,
     rules::{Rules, State},
+    settlement::{Queues, StoredAccounts},
     verification_cache::VerificationCache,
 };
 
@@ -66,6 +67,7 @@ pub struct Ledger {
     pub(crate) membership: Arc<Membership>,
     pub(crate) registry: Arc<Registry>,
     pub(crate) accounts: Arc<Accounts>,
+    pub(crate) queues: Arc<Queues>,
     pub(crate) rules: Arc<Rules>,
     pub(crate) frontier: Frontier,
     /// The entries that `frontier` lacks. There are none outside an `Execution`.
@@ -80,7 +82,7 @@ pub struct LedgerSnapshot {
     epoch: u64,
     voters: Vec<Voter>,
     governance: Governance,
-    accounts: Accounts,
+    accounts: StoredAccounts,
     rules: Rules,
     frontier: Frontier,
     time_ms: u64,
@@ -92,8 +94,9 @@ impl LedgerSnapshot {
     pub fn verify(&self, membership: &Membership, certified: &LedgerCommitment) -> Result<(), Error> {
         let Self { epoch, voters, governance, accounts, rules, frontier, time_ms } = self;
         frontier.validate()?;
+        let build_error = || ErrorCode::InvalidProof.with("the snapshot differs from the certified state");
         let summary = StateSummary {
-            accounts_root: accounts.get_members().compute_root(),
+            accounts_root: accounts.compute_root().ok_or_else(build_error)?,
             member_count: governance.members.len() as u32,
             members_hash: compute_members_hash(&governance.members),
             governance_hash: governance.compute_hash(),
@@ -111,7 +114,7 @@ impl LedgerSnapshot {
         {
             return Ok(());
         }
-        Err(ErrorCode::InvalidProof.with("the snapshot differs from the certified state"))
+        Err(build_error())
     }
 
     /// As [`Ledger::get_duplicate_window`].
@@ -139,7 +142,7 @@ impl Ledger {
             epoch: 0,
             voters: membership.get_voters().copied().collect(),
             governance: Governance::new(&genesis, &membership),
-            accounts,
+            accounts: StoredAccounts::new(accounts, &Queues::default()),
             rules: Rules::new(genesis.version, 0),
             frontier: Frontier::default(),
             time_ms: 0,
@@ -152,11 +155,13 @@ impl Ledger {
         let membership =
             Arc::new(Membership::new(genesis.compute_chain_id(), epoch, genesis.fault_bound, voters)?);
         let registry = Arc::new(Registry::new(governance, &membership, None));
+        let (accounts, queues) = accounts.into_parts(&registry)?;
         Ok(Self {
             genesis,
             membership,
             registry,
             accounts: Arc::new(accounts),
+            queues: Arc::new(queues),
             rules: Arc::new(rules),
             frontier,
             unhashed_count: 0,
@@ -170,7 +175,7 @@ impl Ledger {
             epoch: self.membership.get_epoch(),
             voters: self.membership.get_voters().copied().collect(),
             governance: self.registry.governance.clone(),
-            accounts: Accounts::clone(&self.accounts),
+            accounts: StoredAccounts::new(Accounts::clone(&self.accounts), &self.queues),
             rules: Rules::clone(&self.rules),
             frontier: self.frontier.clone(),
             time_ms: self.time_ms,
@@ -216,9 +221,27 @@ impl Ledger {
         ))
     }
 
-    /// Returns the waiting transfers of `bank`. No batch that can wait is ordered yet.
-    pub fn list_waiting_transfers(&self, _bank: BankId) -> Vec<meridel_types::QueuedTransfer> {
-        Vec::new()
+    /// Returns the waiting transfers of `bank`, which its leaf's `queue_hash` covers.
+    pub fn list_waiting_transfers(&self, bank: BankId) -> Vec<QueuedTransfer> {
+        self.registry.find_member_index(bank).map_or(Vec::new(), |index| self.queues.list_transfers(index))
+    }
+
+    /// Returns the number of waiting transfers of each member that has any.
+    pub fn list_waiting_counts(&self) -> BTreeMap<BankId, usize> {
+        self.queues
+            .list_counts()
+            .map(|(index, count)| (self.get_members()[index].member.bank, count))
+            .collect()
+    }
+
+    /// Returns true if a leader should propose a child block even without work, since its resolution may end a
+    /// transfer. Nodes may differ in this answer, and no block's validity depends on it.
+    pub fn is_resolution_due(&self) -> bool {
+        self.queues.is_resolution_due() && self.can_resolve()
+    }
+
+    pub(crate) fn can_resolve(&self) -> bool {
+        !self.is_halted() && !self.is_closing()
     }
 
     pub fn get_size(&self) -> u64 {
@@ -327,6 +350,7 @@ impl Ledger {
         if let Rules::Versioned { version, state } = Arc::make_mut(&mut next.rules) {
             next.time_ms = state.open_next_epoch(*version, self.get_size(), self.time_ms);
         }
+        Arc::make_mut(&mut next.queues).request_resolution();
         Some((next, delta))
     }
 }

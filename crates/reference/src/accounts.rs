@@ -33,6 +33,15 @@ impl Accounts {
         self.funds.get(&(bank, currency)).map(|funds| funds.balance)
     }
 
+    /// Returns the balance plus the credit limit.
+    pub fn get_funds(&self, bank: BankId, currency: Currency) -> i128 {
+        self.funds.get(&(bank, currency)).map_or(0, |funds| funds.balance + i128::from(funds.credit_limit))
+    }
+
+    pub(crate) fn can_receive(&self, bank: BankId, currency: Currency, amount: i128) -> bool {
+        self.find_balance(bank, currency).is_some_and(|balance| balance + amount <= i64::MAX.into())
+    }
+
     /// Returns the accounts of `bank` in ascending order of currency.
     pub fn list_accounts(&self, bank: BankId) -> Vec<Account> {
         let find_account = |&currency: &Currency| {

@@ -9,6 +9,7 @@ const MINUTE_MS: u64 = 60_000;
 /// The daily allowance divided by this is the allowance of a minute for what does not settle.
 const UNSETTLED_DIVISOR: u64 = 64;
 const DUPLICATE_UETR_BYTES: u64 = 4096;
+const QUEUED_BYTES: u64 = 400;
 
 /// The bytes of one day or minute.
 #[derive(Clone, Copy, Default)]
@@ -66,8 +67,14 @@ impl Allowances {
             _ if batch.transfers.is_empty() => 0,
             BatchResult::Conflict | BatchResult::Expired => byte_count,
         };
+        let queued_bytes = match result {
+            BatchResult::Executed(outcomes) => {
+                QUEUED_BYTES * outcomes.iter().filter(|outcome| **outcome == Outcome::Queued).count() as u64
+            }
+            BatchResult::Conflict | BatchResult::Expired => 0,
+        };
         let usage = self.usages.entry(batch.debtor).or_default();
-        usage.all.add_bytes(time_ms / DAY_MS, byte_count);
-        usage.unsettled.add_bytes(time_ms / MINUTE_MS, unsettled_bytes);
+        usage.all.add_bytes(time_ms / DAY_MS, byte_count + queued_bytes);
+        usage.unsettled.add_bytes(time_ms / MINUTE_MS, unsettled_bytes + queued_bytes);
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use meridel_types::{
-    BankId, BatchResult, CancellationKey, DAY_MS, PublicKey, SignedBatch, compute_delegation_digest,
+    BankId, BatchResult, CancellationKey, DAY_MS, Outcome, PublicKey, SignedBatch, compute_delegation_digest,
 };
 
 use crate::{BatchSignature, Event, Findings, Key, KeyUse, Reference, keys::UseKind, require};
@@ -42,6 +42,8 @@ impl Reference {
             && batch.validate().is_ok()
             && (rule_set.has_cancellations
                 || (batch.cancellation.is_none() && batch.utc_offset_minutes.is_none()))
+            && (rule_set.has_queue
+                || (batch.queue.is_none() && batch.trade.is_none() && batch.cancelled_position.is_none()))
             && (rule_set.has_messages || batch.message.is_none())
             && (rule_set.has_streaks || batch.signer.is_none())
             && (rule_set.has_sender_state
@@ -136,6 +138,11 @@ impl Reference {
             for cancelled in batch.cancellation.iter().flat_map(|cancellation| &cancellation.batches) {
                 self.cancelled_batches.entry((batch.debtor, cancelled.key)).or_default().push(*cancelled);
                 findings.events.push(Event::BatchCancelled);
+            }
+            if let Some(batch_position) = batch.cancelled_position {
+                self.state.queue.mark_transfers(Outcome::Cancelled, |queued| {
+                    (queued.debtor, queued.batch_position) == (batch.debtor, batch_position)
+                });
             }
             BatchResult::Executed(self.execute_transfers(batch, result, findings))
         };

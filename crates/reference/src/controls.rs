@@ -81,6 +81,7 @@ impl Reference {
     pub(crate) fn freeze_bank(&mut self, bank: BankId, findings: &mut Findings) {
         findings.events.push(Event::BankFrozen);
         self.state.restrictions.freeze_positions.insert(bank, self.size);
+        self.state.queue.mark_transfers(Outcome::DebtorFrozen, |queued| queued.debtor == bank);
     }
 
     pub(crate) fn unfreeze_bank(&mut self, bank: BankId, findings: &mut Findings) {
@@ -94,5 +95,8 @@ impl Reference {
         findings.record_if(is_suspended, Event::MemberSuspended);
         self.state.restrictions.suspended.retain(|other| *other != bank);
         self.state.restrictions.suspended.extend(is_suspended.then_some(bank));
+        self.state.queue.mark_transfers(Outcome::MemberSuspended, |queued| {
+            is_suspended && [queued.debtor, queued.transfer.creditor].contains(&bank)
+        });
     }
 }

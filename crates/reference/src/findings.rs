@@ -12,7 +12,7 @@ pub enum Rule {
     Admission,
     /// An item, an exclusion or a UETR takes effect twice, or a conflict or a duplicate has no cause.
     ExactlyOnce,
-    /// A batch's result differs from the replay.
+    /// A batch's result or a resolution differs from the replay.
     Outcome,
     /// An exclusion has no valid cause, or is left undecided.
     Exclusion,
@@ -51,6 +51,21 @@ pub enum Event {
     BankFrozen,
     BankUnfrozen,
     MemberSuspended,
+    TransferQueued,
+    QueueFull,
+    WaitingUetr,
+    QueuedTransferSettled,
+    QueuedTransferCancelled,
+    QueuedTransferFrozen,
+    QueuedTransferSuspended,
+    QueuedTransferExpired,
+    /// Transfers have settled together, of which none could have alone.
+    GridlockResolved,
+    TradeSettled,
+    TradeUnfunded,
+    QueueAcrossEpoch,
+    QueueInHalt,
+    QueueExpiredByReset,
     ExclusionByProof,
     ExclusionByMotion,
     ExclusionRefused,

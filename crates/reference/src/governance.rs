@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meridel_types::{
     BankId, Decision, EquivocationProof, ExclusionCause, KeyRole, Member, Motion, MotionAction, Nonce,
-    ProvenVotingKey, RULES_VERSION, Refusal, SignedMotion, SignedStatement, Statement, VotingKey,
+    Outcome, ProvenVotingKey, RULES_VERSION, Refusal, SignedMotion, SignedStatement, Statement, VotingKey,
 };
 
 use crate::{Event, Findings, Key, KeyUse, Reference, keys::UseKind, require};
@@ -388,6 +388,9 @@ impl Reference {
             }
             MotionAction::ReplaceKey { bank, role, key } => {
                 findings.record_if(role == KeyRole::Payment, Event::PaymentKeyReplaced);
+                if role == KeyRole::Payment {
+                    self.state.queue.mark_transfers(Outcome::Cancelled, |queued| queued.debtor == bank);
+                }
                 if role == KeyRole::Governance {
                     self.state.restrictions.clear_unfreezes(bank);
                 }

@@ -11,6 +11,8 @@ mod controls;
 mod findings;
 mod governance;
 mod keys;
+mod queue;
+mod resolution;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,12 +29,14 @@ pub use controls::Restrictions;
 use findings::require;
 pub use findings::{Event, Findings, Rule, Violation};
 pub use keys::{Key, KeyState, KeyUse};
+pub use queue::Queue;
 
 /// The state that reads report.
 #[derive(Clone, Debug)]
 pub struct State {
     pub accounts: Accounts,
     pub restrictions: Restrictions,
+    pub queue: Queue,
     /// The banks whose exclusion is refused, in ledger order. The ledger is halted while there is one.
     pub refused: Vec<BankId>,
 }
@@ -104,6 +108,7 @@ impl Reference {
             state: State {
                 accounts: Accounts::new(genesis),
                 restrictions: Restrictions::default(),
+                queue: Queue::default(),
                 refused: Vec::new(),
             },
             members: members.clone().map(|member| (member.bank, member.clone())).collect(),
@@ -156,6 +161,7 @@ impl Reference {
     pub fn close_epoch(&mut self, findings: &mut Findings) {
         require!(findings, self.is_closing(), Epoch, "no entry has closed epoch {}", self.epoch);
         findings.record_if(self.exclusion_count > 1, Event::SeveralExclusionsInOneEpoch);
+        findings.record_if(self.state.queue.count_transfers() > 0, Event::QueueAcrossEpoch);
         self.voters_in_force =
             self.next_voters.iter().map(|bank| (*bank, self.members[bank].voting_key.key)).collect();
         if let Some(time_ms) = self.reset_time_ms.take() {
@@ -194,12 +200,11 @@ impl Reference {
     pub fn apply_entry(&mut self, entry: &Entry, signature: BatchSignature, findings: &mut Findings) {
         match &entry.body {
             EntryBody::Batch { batch, result } => self.apply_batch(batch, result, signature, findings),
-            EntryBody::Resolution { .. } => {
-                require!(findings, false, Outcome, "no transfer waits at position {}", self.size)
-            }
+            EntryBody::Resolution { transfers } => self.apply_resolution(transfers, findings),
             EntryBody::Proof { proof, decision } => self.apply_proof(proof, decision, findings),
             EntryBody::Motion { motion, decision } => self.apply_motion(motion, decision, findings),
         }
+        findings.record_if(self.is_halted() && self.state.queue.count_transfers() > 0, Event::QueueInHalt);
         findings.key_uses.sort_unstable_by_key(|key_use| (key_use.position, key_use.kind));
         self.size += 1;
     }

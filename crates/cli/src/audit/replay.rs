@@ -123,9 +123,7 @@ impl Replay {
         let start = self.ledger.get_size();
         let mut execution = Execution::new(&self.ledger);
         for (position, entry) in std::iter::zip(start.., entries) {
-            execution.advance_time(entry.time_ms);
-            let Some(item) = entry.to_item() else { bail!("the entry at position {position} has no item") };
-            let Ok(result) = execution.apply_ordered_item(&item, &self.records);
+            let Ok(result) = execution.apply_ordered_entry(entry, &self.records);
             result.map_err(|cause| {
                 anyhow!("the entry at position {position} must not have been ordered: {cause:?}")
             })?;

@@ -38,6 +38,7 @@ pub(crate) fn execute_block(
             return Ok(None);
         }
     }
+    execution.resolve_queues();
     let executed = execution.finish();
     Ok((executed.ledger.compute_commitment() == header.ledger).then_some(executed))
 }
@@ -51,11 +52,8 @@ pub(crate) fn execute_entries(
     let mut execution = Execution::new(ledger);
     execution.screen_batches(entries.iter().filter_map(Entry::as_batch), index);
     for entry in entries {
-        execution.advance_time(entry.time_ms);
         // A refusal shows in the comparison below.
-        if let Some(item) = entry.to_item() {
-            _ = execution.apply_certified_item(&item, index)?;
-        }
+        _ = execution.apply_certified_entry(entry, index)?;
     }
     let executed = execution.finish_with_workers(index.get_workers());
     if !executed.entries.iter().map(|executed| &executed.entry).eq(entries) {

@@ -87,7 +87,7 @@ impl<S: Store> Replica<S> {
         let depth = unprepared
             .filter(|block| block.justification.is_none() || !block.proposal.payload.is_empty())
             .count();
-        (self.inline_work.get_count() > 0 || (has_batch && !ledger.is_halted()))
+        (self.inline_work.get_count() > 0 || (has_batch && !ledger.is_halted()) || ledger.is_resolution_due())
             && !ledger.is_closing()
             && (depth as u64) < self.choose_depth()
             && self.has_capacity_for_work(key)
@@ -213,14 +213,16 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Returns false if there was nothing to propose. A view's first block may be empty.
+    /// Returns false if there was nothing to propose. A view's first block may be empty, and so may one that resolves.
     fn propose_block(&mut self, slot: ProposalSlot) -> Fallible<bool> {
         let is_first = self.view.last_proposal.is_none();
         if is_first {
             self.follow_branch(slot.parent_key);
         }
         let selection = self.select_work(slot.parent_key)?;
-        if !is_first && selection.inline.is_empty() && selection.contents.is_empty() {
+        let is_resolution_due =
+            self.chain.find_state(slot.parent_key).is_some_and(|(_, ledger)| ledger.is_resolution_due());
+        if !is_first && !is_resolution_due && selection.inline.is_empty() && selection.contents.is_empty() {
             return Ok(false);
         }
         // A view's first cut brings the certificates with which a voter enters the view.

@@ -96,6 +96,7 @@ pub(crate) fn assemble_block<I: BatchIndex>(
             }
         }
         others.into_iter().try_for_each(|item| assembler.offer_item(item, None))?;
+        assembler.execution.resolve_queues();
     }
     let Assembler { execution, items, skips, .. } = assembler;
     Ok(Assembly {
