@@ -21,6 +21,10 @@ define_marks! {
     ExclusionByProof, ExclusionByMotion, ExclusionOfLiar, ExclusionRefused, SecondRefusalInHalt,
     MotionRejected, SeveralExclusionsInOneEpoch, HaltEndedByAdmission, HaltEndedByReadmission,
     HaltEndedByWithdrawal, VoterAdmitted, VoterReadmitted, VotingKeyReplaced, PaymentKeyReplaced,
+    // Queue
+    TransferQueued, QueueFull, WaitingUetr, QueuedTransferSettled, QueuedTransferCancelled, QueuedTransferFrozen,
+    QueuedTransferSuspended, QueuedTransferExpired, GridlockResolved, TradeSettled, TradeUnfunded,
+    QueueAcrossEpoch, QueueInHalt, QueueExpiredByReset, QueueRead, QueueInSnapshot,
     // Consensus
     ViewChange, TimeoutOnClosingBlock, DescendantOfClosingBlock, ClosingBlockAbandoned,
     SeveralEpochCertificates, BlockAbandoned, CertifiedBlockAbandoned, CompetingProposals,

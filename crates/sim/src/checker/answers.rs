@@ -186,6 +186,15 @@ impl Checker {
                 "a read at size {size} gives {leaf:?}, expected {expected:?}"
             );
         }
+        if let (Some(bank), Some(queue)) = (query.bank, &proof.queue) {
+            let expected = state.queue.list_transfers(bank);
+            require!(
+                *queue == expected,
+                FreshRead,
+                "a read at size {size} gives {queue:?}, expected {expected:?}"
+            );
+            self.coverage.record_if(!queue.is_empty(), Mark::QueueRead);
+        }
         let refusals = proof.state.halt.iter().flat_map(|halt| &halt.refusals);
         let refused: Vec<_> = refusals.map(|refusal| refusal.bank).collect();
         require!(

@@ -224,11 +224,23 @@ impl Checker {
 
     fn check_commitment(&mut self, ledger: LedgerCommitment) -> Result<(), Violation> {
         match self.compute_root(ledger.size) {
-            Some(root) => require!(
-                root == ledger.history_root,
-                Fork,
-                "{ledger:?} commits, but the history has root {root}"
-            ),
+            Some(root) => {
+                require!(
+                    root == ledger.history_root,
+                    Fork,
+                    "{ledger:?} commits, but the history has root {root}"
+                );
+                let size = ledger.size as usize;
+                let follows_resolution = self.entries[..size]
+                    .last()
+                    .is_some_and(|entry| !entry.get_resolved_transfers().is_empty());
+                let overdue = self.states[size].find_overdue_transfer(ledger.time_ms, follows_resolution);
+                require!(
+                    overdue.is_none() || ledger.is_closing(),
+                    Outcome,
+                    "{ledger:?} commits without the end of {overdue:?}"
+                );
+            }
             None => self.pending_commitments.push(ledger),
         }
         Ok(())

@@ -48,6 +48,9 @@ fn convert_event(event: Event) -> Option<Mark> {
         MotionRejected, SeveralExclusionsInOneEpoch, HaltEndedByAdmission, HaltEndedByReadmission,
         HaltEndedByWithdrawal, VoterAdmitted, VoterReadmitted, VotingKeyReplaced, PaymentKeyReplaced,
         BatchCancelled, MessageDelivered, BankFrozen, BankUnfrozen, MemberSuspended,
+        TransferQueued, QueueFull, WaitingUetr, QueuedTransferSettled, QueuedTransferCancelled, QueuedTransferFrozen,
+        QueuedTransferSuspended, QueuedTransferExpired, GridlockResolved, TradeSettled, TradeUnfunded,
+        QueueAcrossEpoch, QueueInHalt, QueueExpiredByReset,
     }
 }
 

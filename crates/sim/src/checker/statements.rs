@@ -220,6 +220,12 @@ impl Checker {
                 self.observe_blocks(message);
                 let page_certificates = response.pages.iter().map(|page| &page.certificate);
                 let snapshot_certificate = response.snapshot.iter().map(|snapshot| &snapshot.certificate);
+                let has_queue = snapshot_certificate.clone().any(|certificate| {
+                    self.states
+                        .get(certificate.header.ledger.size as usize)
+                        .is_some_and(|state| state.queue.count_transfers() > 0)
+                });
+                self.coverage.record_if(has_queue, Mark::QueueInSnapshot);
                 for certificate in page_certificates
                     .chain(snapshot_certificate)
                     .chain(&response.commit)

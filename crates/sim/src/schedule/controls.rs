@@ -12,6 +12,7 @@ use crate::{Violation, get_bank};
 pub(super) fn list_control_requests(seed: u64) -> &'static [WeightedAction] {
     match seed % 16 {
         3 | 11 => &[(Schedule::cancel_batch, 4), (Schedule::change_controls, 6)],
+        5 | 9 => super::queue::QUEUE_REQUESTS,
         13 => &[(Schedule::deliver_message, 4)],
         _ => &[],
     }
@@ -52,7 +53,7 @@ impl Schedule {
     }
 
     /// Changes one of the two states of one of two banks, so that a schedule also ends them.
-    fn change_controls(&mut self) -> Result<(), Violation> {
+    pub(super) fn change_controls(&mut self) -> Result<(), Violation> {
         let bank = get_bank(self.choose(&[0, 1]));
         let controls = self.cluster.checker.model.state.restrictions.get_controls(bank);
         let action = match (self.draw_bool(0.7), controls.freeze_position, controls.is_suspended) {

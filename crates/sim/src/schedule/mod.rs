@@ -7,6 +7,7 @@ mod faults;
 mod healing;
 mod members;
 mod plan;
+mod queue;
 mod split;
 mod workload;
 

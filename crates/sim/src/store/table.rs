@@ -46,7 +46,7 @@ impl Table {
     /// A batch that filled a gap has no index updates, and leaves no UETR either.
     pub fn append_entry(&mut self, position: u64, executed: &ExecutedEntry) {
         self.set_time(executed.entry.time_ms);
-        if executed.index_updates[0].is_some() {
+        if executed.index_updates[0].is_some() || executed.entry.as_batch().is_none() {
             self.insert_records(&executed.entry, position, executed.index_updates);
         }
     }
