@@ -45,11 +45,10 @@ impl ChainTable {
             .map(|key| (key, routes.entry(key).or_default().subscribe()));
         let route = routes.entry(key).or_default();
         let is_first = !route.borrow().is_in_flight;
-        let own = is_first.then(|| {
-            route.send_replace(Route { is_in_flight: true, ..Route::default() });
-            (key, route.clone())
-        });
-        ChainLink { table: self, own, predecessor }
+        let own = is_first.then(|| (key, route.clone()));
+        let link = ChainLink { table: self, own, predecessor };
+        link.update_route(|route| *route = Route { is_in_flight: true, ..Route::default() });
+        link
     }
 }
 
@@ -60,7 +59,11 @@ impl ChainLink<'_> {
 
     pub fn update_route(&self, change: impl FnOnce(&mut Route)) {
         if let Some((_, route)) = &self.own {
-            route.send_modify(change);
+            // A notification costs more than the change, and most batches have no successor.
+            route.send_if_modified(|value| {
+                change(value);
+                route.receiver_count() > 0
+            });
         }
     }
 

@@ -90,6 +90,8 @@ struct Run<'a> {
     history_path: Option<&'a Path>,
     drops_refused: bool,
     gateways: Option<GatewayPlan>,
+    /// The allowance that the load needs, or 0 to leave it as it is.
+    daily_bytes: u64,
 }
 
 struct GatewayPlan {
@@ -141,6 +143,7 @@ impl Run<'_> {
         cluster.start(time_left_ms.map_or(READY_TIMEOUT, |time_ms| {
             Duration::from_millis(time_ms / 2).max(Duration::from_secs(1))
         }))?;
+        cluster.ensure_allowance(self.daily_bytes)?;
         if let Some(GatewayPlan { program, banks, format }) = &self.gateways {
             cluster.start_gateways(program, banks, *format)?;
         }
@@ -251,7 +254,9 @@ pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
         workload.repeated_uetr_share = 0.0;
     }
     let (history_path, drops_refused) = (history.as_deref(), workload.drop_refused);
-    Run { target: &target, duration_us, faults, history_path, drops_refused, gateways }.execute(
+    let debtor_count = debtors.as_ref().map_or(cluster.get_voter_count(), BTreeSet::len);
+    let daily_bytes = workload.estimate_daily_bytes(debtor_count, duration_s.as_secs_f64());
+    Run { target: &target, duration_us, faults, history_path, drops_refused, gateways, daily_bytes }.execute(
         cluster,
         |cluster| {
             let workload = Workload::new(workload, cluster.get_genesis(), signer)?;
@@ -307,6 +312,7 @@ pub fn run_scenario(arguments: RunArguments) -> Result<Record> {
         history_path: history.as_deref(),
         drops_refused: false,
         gateways: None,
+        daily_bytes: 0,
     }
     .execute(cluster, |cluster| {
         Ok(trace.into_schedule(cluster.build_signer(duration_us)?, target.get_lookahead_bytes()))

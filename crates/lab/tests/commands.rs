@@ -46,6 +46,16 @@ fn bench_answers_every_class_and_removes_its_cluster() {
 }
 
 #[test]
+fn bench_raises_the_allowance_that_its_duplicate_uetrs_would_use_up() {
+    let directory = tempfile::tempdir().unwrap();
+    // The default allowance takes 16,384 duplicates in a minute, and the load has about 60,000.
+    let arguments = "bench --voters 4 --rate 300 --transfers-per-batch 200 --duration-s 1 --debtors 1 \
+                     --repeated-uetr-share 1";
+    let report = parse_report(&run_lab(directory.path(), arguments));
+    assert!(report["rejected_transfer_count"].as_u64().unwrap() > 3 * 16_384, "{report}");
+}
+
+#[test]
 fn bench_pays_through_gateways_in_each_format() {
     for format in ["pacs008", "csv"] {
         let directory = tempfile::tempdir().unwrap();

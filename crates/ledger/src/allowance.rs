@@ -10,9 +10,9 @@ pub const DEFAULT_DAILY_BYTES: u64 = 4 << 30;
 const MINUTE_MS: u64 = 60_000;
 /// Transfers that do not settle may use this fraction of the daily bytes in a minute. So a sender
 /// that repeats a failing file needs an hour to use up its day, and the alert comes first.
-const UNSETTLED_DIVISOR: u64 = 64;
+pub const UNSETTLED_DIVISOR: u64 = 64;
 /// A duplicate UETR makes every node read a page of its table, which counts against the minute too.
-const DUPLICATE_UETR_BYTES: u64 = 4096;
+pub const DUPLICATE_UETR_BYTES: u64 = 4096;
 /// A queued transfer pays for its record in a resolution, which is free.
 const QUEUED_TRANSFER_BYTES: u64 = 400;
 

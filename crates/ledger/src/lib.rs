@@ -27,7 +27,7 @@ mod verification_cache;
 mod workers;
 
 pub use admission::{Unorderable, Wait, validate_motion};
-pub use allowance::DEFAULT_DAILY_BYTES;
+pub use allowance::{DEFAULT_DAILY_BYTES, DUPLICATE_UETR_BYTES, UNSETTLED_DIVISOR};
 pub use cancellations::MAX_CANCELLATION_COUNT;
 pub use execution::{ExecutedBlock, Execution};
 pub use index::{BatchIndex, BatchRecords};

@@ -1,6 +1,7 @@
 //! A cluster as the lab sees it: its directory, its clients and, if it is local, its processes.
 //! The methods block; only the load runs as tasks.
 
+mod allowance;
 mod churn;
 mod faults;
 mod governance;
@@ -203,8 +204,8 @@ impl Cluster {
             let gateway = self.gateways.get().and_then(|(format, gateways)| {
                 Some(GatewayClient::new(Arc::clone(gateways.get(&bank)?), *format))
             });
-            let client =
-                LoadClient { client: Client::new(options)?, gateway, runtime: runtime.handle().clone() };
+            let (runtime, queue) = (runtime.handle().clone(), Mutex::default());
+            let client = LoadClient { client: Client::new(options)?, gateway, runtime, queue };
             clients.entry(bank).or_default().push(client);
         }
         let connect = |LoadClient { client, runtime, .. }: &LoadClient| {

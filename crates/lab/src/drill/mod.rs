@@ -31,6 +31,8 @@ use crate::{
 
 /// The load lasts as long as the script, so only a few seconds are signed ahead.
 const LOOKAHEAD_BYTES: u64 = 32 << 20;
+/// A script holds about this many states at most, which bounds the allowance that its load needs.
+const STEP_COUNT: f64 = 4.0;
 
 #[derive(Debug, clap::Args)]
 pub struct DrillArguments {
@@ -104,6 +106,9 @@ fn start_session(name: DrillName, options: &DrillOptions) -> Result<(Session, Co
         (MAX_TIME_US, workload.drop_refused || name == DrillName::SaturatedLinks);
     workload.validate(cluster.get_voter_count())?;
     cluster.start(READY_TIMEOUT)?;
+    let duration = options.duration_s.unwrap_or(name.get_default_duration()) + options.timeout_s;
+    let duration_s = STEP_COUNT * duration.as_secs_f64();
+    cluster.ensure_allowance(workload.estimate_daily_bytes(cluster.get_voter_count(), duration_s))?;
     let (mut coalition, mut signer) = (Coalition::default(), cluster.build_signer(duration_us)?);
     if name == DrillName::Strategy {
         coalition = strategy::prepare_coalition(&cluster, options)?;

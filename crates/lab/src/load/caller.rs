@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicU64, Ordering},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -10,7 +13,7 @@ use meridel_client::{Client, ClientError, VerifiedRead};
 use meridel_types::{BankId, BatchKey, Certificate, Currency, EntryBody, ErrorCode, SignedBatch};
 use tokio::runtime::Handle;
 
-use super::{Answer, Call, Class, Completion, GatewayClient, HaltFinding, HaltWatch, Operation};
+use super::{Answer, Call, CallQueue, Class, Completion, GatewayClient, HaltFinding, HaltWatch, Operation};
 use crate::{
     check::{CertificateSummary, Claim, Interval, Observation, OrderKey, compute_payment_fingerprint},
     timeline::Clock,
@@ -29,6 +32,7 @@ pub struct LoadClient {
     /// If it is set, batches go through it instead of `client`.
     pub gateway: Option<GatewayClient>,
     pub runtime: Handle,
+    pub queue: Mutex<CallQueue<Operation>>,
 }
 
 pub struct Caller {
@@ -48,13 +52,15 @@ struct Failure {
     message: String,
     /// The attempt was refused for overload, and no node holds the batch.
     is_refused: bool,
-    is_overloaded: bool,
+    /// An early repetition would only add load.
+    needs_backoff: bool,
 }
 
 impl From<ClientError> for Failure {
     fn from(error: ClientError) -> Self {
         let is_refused = error.get_code() == Some(ErrorCode::Overloaded);
-        Self { message: error.to_string(), is_refused, is_overloaded: error.is_overloaded() }
+        let needs_backoff = error.is_overloaded() || error.get_code() == Some(ErrorCode::AllowanceExceeded);
+        Self { message: error.to_string(), is_refused, needs_backoff }
     }
 }
 
@@ -127,7 +133,7 @@ impl Caller {
             }
             tokio::time::sleep(retry_delay).await;
             retry_delay =
-                if error.is_overloaded { MAX_RETRY_DELAY.min(2 * retry_delay) } else { RETRY_DELAY };
+                if error.needs_backoff { MAX_RETRY_DELAY.min(2 * retry_delay) } else { RETRY_DELAY };
         };
         // The checker and the history file must see the same end time.
         let observed = observation.as_ref().and_then(Observation::get_interval);
@@ -149,7 +155,7 @@ impl Caller {
         batch: &SignedBatch,
         start_us: u64,
     ) -> Result {
-        let build_failure = |message, is_refused| Failure { message, is_refused, is_overloaded: is_refused };
+        let build_failure = |message, is_refused| Failure { message, is_refused, needs_backoff: is_refused };
         let call = gateway.send_payment(batch, &client.get_genesis().currencies);
         let result =
             tokio::time::timeout(self.get_timeout(), call).await.unwrap_or_else(|error| Err(error.into()));

@@ -1,4 +1,4 @@
-//! Starts each operation at its scheduled time, whatever became of the earlier ones.
+//! Starts each operation at its scheduled time, whatever became of the earlier ones, up to the limit of a `CallQueue`.
 
 use std::{
     num::NonZero,
@@ -120,8 +120,20 @@ impl Shared {
             let interval = Interval { start_us: now_us, end_us: now_us + GRACE_US };
             return self.add_completion(operation.complete(interval, answer, None));
         }
-        let (shared, runtime) = (Arc::clone(self), &self.caller.select_client(&operation).runtime);
-        runtime.spawn(async move { shared.add_completion(shared.caller.run_operation(operation).await) });
+        let client = self.caller.select_client(&operation);
+        let admitted = lock(&client.queue).admit_call(operation);
+        if let Some(operation) = admitted {
+            client.runtime.spawn(Arc::clone(self).run_operations(operation));
+        }
+    }
+
+    /// Runs `first`, and then waiting operations of the same client until none is left.
+    async fn run_operations(self: Arc<Self>, first: Operation) {
+        let (queue, mut next) = (&self.caller.select_client(&first).queue, Some(first));
+        while let Some(operation) = next {
+            self.add_completion(self.caller.run_operation(operation).await);
+            next = lock(queue).finish_call();
+        }
     }
 
     fn add_completion(&self, completion: Completion) {

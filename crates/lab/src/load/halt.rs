@@ -52,12 +52,15 @@ impl HaltWatch {
         batch: &SignedBatch,
         first_index: usize,
     ) -> HaltFinding {
+        if self.policy == HaltPolicy::Wait {
+            return std::future::pending().await;
+        }
         let members = &client.get_genesis().members;
         let mut node_index = first_index;
         loop {
             sleep(CHECK_INTERVAL).await;
             // Boxed, to keep the future of the usual call small.
-            if self.policy == HaltPolicy::Report && Box::pin(self.is_halt_likely(client)).await {
+            if Box::pin(self.is_halt_likely(client)).await {
                 let node = client.with_entry_node(members[node_index].bank).without_failover();
                 if let Some(finding) = Box::pin(find_batch(node.with_timeout(NODE_TIMEOUT), batch)).await {
                     return finding;

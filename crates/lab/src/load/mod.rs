@@ -1,5 +1,6 @@
 //! Open-loop load: what to send, when to send it, and what came back.
 
+mod call_queue;
 mod caller;
 mod driver;
 mod gateway;
@@ -14,6 +15,6 @@ mod statistics;
 mod workload;
 
 pub use self::{
-    caller::*, driver::*, gateway::*, halt::*, latency::*, lookahead::*, message::*, operation::*,
-    recorder::*, signer::*, statistics::*, workload::*,
+    call_queue::*, caller::*, driver::*, gateway::*, halt::*, latency::*, lookahead::*, message::*,
+    operation::*, recorder::*, signer::*, statistics::*, workload::*,
 };

@@ -1,6 +1,7 @@
 //! Synthetic load: Poisson arrivals, with debtors and creditors from a Zipf distribution.
 
 use anyhow::{Result, ensure};
+use meridel_ledger::{DUPLICATE_UETR_BYTES, UNSETTLED_DIVISOR};
 use meridel_types::{CurrencyDefinition, Genesis, Hash, MAX_TRANSFER_COUNT, Transfer, Uetr};
 use rand::{
     RngExt, SeedableRng,
@@ -17,6 +18,11 @@ const CHUNKS_PER_SECOND: u64 = 1_000_000 / CHUNK_US;
 const MAX_RATE: f64 = 10_000_000.0;
 /// Amounts are log-uniform from one major unit to this many.
 const MAX_MAJOR_UNITS: f64 = 10_000.0;
+/// Upper bounds for the encoding of a batch without its transfers, and of one transfer.
+const BATCH_BYTES: f64 = 160.0;
+const TRANSFER_BYTES: f64 = 45.0;
+/// The backlog of a fault makes one minute carry the load of several.
+const BURST_FACTOR: f64 = 2.0;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Load")]
@@ -55,6 +61,19 @@ pub struct WorkloadOptions {
 }
 
 impl WorkloadOptions {
+    /// Returns the daily allowance that the busiest of `bank_count` banks needs, for its batches in `duration_s`
+    /// and for its duplicate UETRs in a minute.
+    pub fn estimate_daily_bytes(&self, bank_count: usize, duration_s: f64) -> u64 {
+        let total_weight: f64 = (1..=bank_count).map(|rank| (rank as f64).powf(-self.skew)).sum();
+        let batch_rate = self.rate / total_weight + self.overload_rate;
+        let transfer_rate =
+            batch_rate * self.transfers_per_batch as f64 + self.large_batch.unwrap_or(0) as f64;
+        let total_bytes = duration_s * (batch_rate * BATCH_BYTES + transfer_rate * TRANSFER_BYTES);
+        let duplicate_count = 60.0 * BURST_FACTOR * transfer_rate * self.repeated_uetr_share;
+        (total_bytes as u64)
+            .max((duplicate_count as u64).saturating_mul(DUPLICATE_UETR_BYTES * UNSETTLED_DIVISOR))
+    }
+
     pub fn validate(&self, bank_count: usize) -> Result<()> {
         for (name, rate) in [
             ("--rate", self.rate),
