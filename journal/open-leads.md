@@ -19,9 +19,6 @@ Model testers of the fixes for 0.5.0 saw each of these once:
 - Root's `keys rotate` wrote the gateway user's key, and then failed on a `--public-output` in root's directory.
 - On an overloaded machine, two nodes refused connections after a start. A third stayed in `recovering`, for which [one cause](bugs/late-snapshot-refused.md) is now fixed. Their logs were lost.
 
-Two runs of `drill paused-voter` with a pause of 60 s at 100,000 batches/s lost their load after about 130 s
-([catch-up-under-load.md](catch-up-under-load.md#measurements)). Nothing shows yet whether the nodes refused it, or the generator had stopped.
-
 Later work left these, without a test:
 
 - A held return once had no report (404) on its tenth day. 126 repeats were correct.

@@ -32,6 +32,10 @@ const PING_TIMEOUT_S: usize = 4;
 /// A ping can wait behind a large request, which gets its transfer time at this rate.
 const MIN_BYTES_PER_SECOND: usize = 128 << 10;
 
+/// A connection with this many waiting calls gets new ones often enough to notice a silence.
+const BUSY_WAITER_COUNT: usize = 256;
+const BUSY_CHECK_FACTOR: u32 = 4;
+
 /// The cheapest request that passes through the replica's thread. Its response is an empty list.
 pub const PING_REQUEST: Request = Request::GetEpochLinks { first_epoch: u64::MAX };
 
@@ -160,6 +164,15 @@ impl Connection {
             self.send_ping(&mut state, now);
         }
         if idle_duration < 2 * interval { Liveness::Responsive } else { Liveness::Unknown }
+    }
+
+    /// Returns how long a call may wait until its next [`Self::check_liveness`] with `interval`. Checks of all calls of a
+    /// busy connection would take a third of the thread. Those that start once it has fallen idle send the ping.
+    pub fn compute_check_delay(&self, now: Instant, interval: Duration) -> Duration {
+        let state = self.lock_state();
+        let is_busy = state.waiters.len() >= BUSY_WAITER_COUNT
+            && state.receive_time.is_some_and(|time| now < time + interval / 2);
+        if is_busy { BUSY_CHECK_FACTOR * interval } else { interval }
     }
 
     fn send_ping(&self, state: &mut State, now: Instant) {
@@ -295,4 +308,25 @@ impl Connection {
 
 fn build_closed_error() -> io::Error {
     io::Error::other("the node closed the connection")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_calls_of_a_busy_connection_that_receives_check_it_less_often() {
+        let (interval, now) = (Duration::from_millis(60), Instant::now());
+        // The waiting calls, the milliseconds since the last bytes, and the expected delay.
+        for (waiter_count, idle_ms, expected_ms) in
+            [(256, Some(29), 240), (255, Some(0), 60), (256, Some(30), 60), (256, None, 60)]
+        {
+            let connection = Connection::new(None);
+            (0..waiter_count).for_each(|_| _ = connection.enqueue(&PING_REQUEST, oneshot::channel().0));
+            connection.lock_state().receive_time = idle_ms.map(|_| now);
+            let delay =
+                connection.compute_check_delay(now + Duration::from_millis(idle_ms.unwrap_or(0)), interval);
+            assert_eq!(delay.as_millis(), expected_ms, "{waiter_count} calls, idle for {idle_ms:?} ms");
+        }
+    }
 }

@@ -178,6 +178,15 @@ impl Schedule<'_> {
         (is_silent && liveness == Liveness::Responsive).then_some(index)
     }
 
+    /// Returns when the liveness of the awaited nodes must be checked next.
+    fn find_check_time(&self, now: Instant, tick: Duration) -> Instant {
+        let awaited = self.attempts.iter().filter(|attempts| attempts.is_waiting);
+        now + awaited
+            .map(|attempts| self.nodes[attempts.index].compute_check_delay(now, tick))
+            .min()
+            .unwrap_or(tick)
+    }
+
     /// Picks `index`, else the next untried node, else the one that failed longest ago.
     fn start_attempt(&mut self, index: Option<usize>, now: Instant) -> Option<(usize, Arc<Node>)> {
         let slot = if let Some(index) = index.or_else(|| self.list_untried_indexes().next()) {
@@ -347,13 +356,15 @@ impl Client {
                     timer.count_hedge();
                     started = schedule.start_attempt(gate.take_node_index(&schedule).or(fallback_index), now);
                 }
-                tick_time = compute_tick_time(now - start_time, delay, now);
+                tick_time =
+                    compute_tick_time(now - start_time, delay, now).max(schedule.find_check_time(now, tick));
             }
             let has_started = started.is_some();
             if let Some((slot, node)) = started {
                 timer.record_attempt(now);
                 last_attempt_time = now;
-                tick_time = if is_following || node.was_silent() { now } else { now + tick };
+                tick_time =
+                    if is_following || node.was_silent() { now } else { schedule.find_check_time(now, tick) };
                 let bank = node.get_bank();
                 link.iter().for_each(|link| link.update_route(|route| route.attempts.push((bank, now))));
                 running.push(async move { (slot, bank, attempt(node).await) });

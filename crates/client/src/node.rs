@@ -122,6 +122,11 @@ impl Node {
         liveness
     }
 
+    /// See [`Connection::compute_check_delay`].
+    pub fn compute_check_delay(&self, now: Instant, interval: Duration) -> Duration {
+        self.get_connection().compute_check_delay(now, interval)
+    }
+
     /// Returns the result of the last check.
     pub fn was_silent(&self) -> bool {
         self.was_silent.load(Ordering::Relaxed)

@@ -49,9 +49,9 @@ pub struct TargetOptions {
     /// The memory for batches that are signed ahead of their time.
     #[arg(long, default_value_t = 1024)]
     lookahead_mib: u32,
-    /// Each client has its own connections, and runs on one thread.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
-    clients_per_bank: u8,
+    /// Each client has its own connections, and runs on one thread [default: one for each 13,000 batches/s].
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=8))]
+    clients_per_bank: Option<u8>,
 }
 
 fn parse_banks(text: &str) -> Result<BTreeSet<usize>> {
@@ -92,6 +92,8 @@ struct Run<'a> {
     gateways: Option<GatewayPlan>,
     /// The allowance that the load needs, or 0 to leave it as it is.
     daily_bytes: u64,
+    /// By bank index, unless `--clients-per-bank` is set.
+    client_counts: Vec<usize>,
 }
 
 struct GatewayPlan {
@@ -148,7 +150,9 @@ impl Run<'_> {
             cluster.start_gateways(program, banks, *format)?;
         }
         let options = SessionOptions {
-            clients_per_bank: target.clients_per_bank.into(),
+            client_counts: &Vec::from_iter(
+                self.client_counts.iter().map(|count| target.clients_per_bank.map_or(*count, usize::from)),
+            ),
             duration_us,
             halt_policy: HaltPolicy::Report,
             drops_refused,
@@ -254,16 +258,21 @@ pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
         workload.repeated_uetr_share = 0.0;
     }
     let (history_path, drops_refused) = (history.as_deref(), workload.drop_refused);
-    let debtor_count = debtors.as_ref().map_or(cluster.get_voter_count(), BTreeSet::len);
-    let daily_bytes = workload.estimate_daily_bytes(debtor_count, duration_s.as_secs_f64());
-    Run { target: &target, duration_us, faults, history_path, drops_refused, gateways, daily_bytes }.execute(
-        cluster,
-        |cluster| {
-            let workload = Workload::new(workload, cluster.get_genesis(), signer)?;
-            let workload = if debtors.is_some() { workload.with_whole_rate() } else { workload };
-            Ok(workload.into_schedule(duration_us, target.get_lookahead_bytes()))
-        },
-    )
+    let workload = Workload::new(workload, cluster.get_genesis(), signer)?;
+    let workload = if debtors.is_some() { workload.with_whole_rate() } else { workload };
+    let (daily_bytes, client_counts) =
+        (workload.estimate_daily_bytes(duration_s.as_secs_f64()), workload.list_client_counts());
+    Run {
+        target: &target,
+        duration_us,
+        faults,
+        history_path,
+        drops_refused,
+        gateways,
+        daily_bytes,
+        client_counts,
+    }
+    .execute(cluster, |_| Ok(workload.into_schedule(duration_us, target.get_lookahead_bytes())))
 }
 
 #[derive(Debug, clap::Args)]
@@ -313,6 +322,7 @@ pub fn run_scenario(arguments: RunArguments) -> Result<Record> {
         drops_refused: false,
         gateways: None,
         daily_bytes: 0,
+        client_counts: vec![1; cluster.get_voter_count()],
     }
     .execute(cluster, |cluster| {
         Ok(trace.into_schedule(cluster.build_signer(duration_us)?, target.get_lookahead_bytes()))

@@ -36,7 +36,7 @@ use crate::{
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_CALLS: usize = 64;
-const MAX_LOAD_THREADS: usize = 8;
+const MAX_LOAD_THREADS: usize = 16;
 
 pub struct Cluster {
     runtime: Runtime,
@@ -192,11 +192,11 @@ impl Cluster {
         gateways.map(|(bank, gateway)| (*bank, gateway.get_pid())).collect()
     }
 
-    /// Builds `client_count` clients for each driven bank, and connects them to the bank's node. The clients
+    /// Builds `client_counts[bank]` clients for each driven bank, and connects them to the bank's node. The clients
     /// share one verifier, so this process checks the signatures of each certificate once.
-    pub fn connect_clients(&self, client_count: usize) -> Result<BTreeMap<usize, Vec<LoadClient>>> {
+    pub fn connect_clients(&self, client_counts: &[usize]) -> Result<BTreeMap<usize, Vec<LoadClient>>> {
         let mut clients = BTreeMap::<_, Vec<_>>::new();
-        let banks = self.banks.iter().flat_map(|&bank| std::iter::repeat_n(bank, client_count));
+        let banks = self.banks.iter().flat_map(|&bank| std::iter::repeat_n(bank, client_counts[bank]));
         for (bank, runtime) in banks.zip(self.load_runtimes.iter().cycle()) {
             let mut options =
                 ClientOptions::new(Arc::clone(self.operator.get_verifier()), self.get_bank_id(bank));

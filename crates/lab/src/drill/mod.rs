@@ -108,16 +108,17 @@ fn start_session(name: DrillName, options: &DrillOptions) -> Result<(Session, Co
     cluster.start(READY_TIMEOUT)?;
     let duration = options.duration_s.unwrap_or(name.get_default_duration()) + options.timeout_s;
     let duration_s = STEP_COUNT * duration.as_secs_f64();
-    cluster.ensure_allowance(workload.estimate_daily_bytes(cluster.get_voter_count(), duration_s))?;
     let (mut coalition, mut signer) = (Coalition::default(), cluster.build_signer(duration_us)?);
     if name == DrillName::Strategy {
         coalition = strategy::prepare_coalition(&cluster, options)?;
         signer.retain_banks(&cluster.list_honest_banks(&coalition));
     }
-    let schedule =
-        Workload::new(workload, cluster.get_genesis(), signer)?.into_schedule(duration_us, LOOKAHEAD_BYTES);
+    let workload = Workload::new(workload, cluster.get_genesis(), signer)?;
+    cluster.ensure_allowance(workload.estimate_daily_bytes(duration_s))?;
+    let client_counts = &workload.list_client_counts();
+    let schedule = workload.into_schedule(duration_us, LOOKAHEAD_BYTES);
     let options = SessionOptions {
-        clients_per_bank: 1,
+        client_counts,
         duration_us,
         halt_policy: HaltPolicy::Wait,
         drops_refused,

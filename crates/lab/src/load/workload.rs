@@ -23,6 +23,9 @@ const BATCH_BYTES: f64 = 160.0;
 const TRANSFER_BYTES: f64 = 45.0;
 /// The backlog of a fault makes one minute carry the load of several.
 const BURST_FACTOR: f64 = 2.0;
+/// The batches per second of one client. That is half of what its thread carries, so that a backlog drains.
+const CLIENT_RATE: f64 = 13_000.0;
+const MAX_CLIENT_COUNT: usize = 8;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Load")]
@@ -61,17 +64,10 @@ pub struct WorkloadOptions {
 }
 
 impl WorkloadOptions {
-    /// Returns the daily allowance that the busiest of `bank_count` banks needs, for its batches in `duration_s`
-    /// and for its duplicate UETRs in a minute.
-    pub fn estimate_daily_bytes(&self, bank_count: usize, duration_s: f64) -> u64 {
-        let total_weight: f64 = (1..=bank_count).map(|rank| (rank as f64).powf(-self.skew)).sum();
-        let batch_rate = self.rate / total_weight + self.overload_rate;
-        let transfer_rate =
-            batch_rate * self.transfers_per_batch as f64 + self.large_batch.unwrap_or(0) as f64;
-        let total_bytes = duration_s * (batch_rate * BATCH_BYTES + transfer_rate * TRANSFER_BYTES);
-        let duplicate_count = 60.0 * BURST_FACTOR * transfer_rate * self.repeated_uetr_share;
-        (total_bytes as u64)
-            .max((duplicate_count as u64).saturating_mul(DUPLICATE_UETR_BYTES * UNSETTLED_DIVISOR))
+    fn compute_weights(&self, bank_count: usize) -> Vec<f64> {
+        let mut weights = Vec::from_iter((1..=bank_count).map(|rank| (rank as f64).powf(-self.skew)));
+        weights.shuffle(&mut SmallRng::seed_from_u64(self.seed));
+        weights
     }
 
     pub fn validate(&self, bank_count: usize) -> Result<()> {
@@ -121,8 +117,7 @@ impl Workload {
     pub fn new(options: WorkloadOptions, genesis: &Genesis, signer: BatchSigner) -> Result<Self> {
         let bank_count = genesis.members.len();
         options.validate(bank_count)?;
-        let mut weights: Vec<f64> = (1..=bank_count).map(|rank| (rank as f64).powf(-options.skew)).collect();
-        weights.shuffle(&mut SmallRng::seed_from_u64(options.seed));
+        let weights = options.compute_weights(bank_count);
         let debtors = signer.list_banks();
         let debtor_distribution = WeightedIndex::new(debtors.iter().map(|&bank| weights[bank]))?;
         Ok(Self {
@@ -142,6 +137,36 @@ impl Workload {
     /// Lets the debtors send the whole rate, instead of their share of it.
     pub fn with_whole_rate(self) -> Self {
         Self { share: 1.0, ..self }
+    }
+
+    /// Returns the batches per second of each bank, by index, whichever process sends them.
+    fn list_bank_rates(&self) -> Vec<f64> {
+        let weights = self.options.compute_weights(self.bank_count);
+        let unit_rate = self.options.rate * self.share / self.debtor_distribution.total_weight();
+        let mut rates = Vec::from_iter(weights.iter().map(|weight| weight * unit_rate));
+        rates[self.options.overload_bank] += self.options.overload_rate;
+        rates
+    }
+
+    /// Returns the number of clients that each bank needs, by index.
+    pub fn list_client_counts(&self) -> Vec<usize> {
+        let count_clients = |(bank, rate): (usize, f64)| {
+            let rate = if self.debtors.contains(&bank) { rate } else { 0.0 };
+            ((rate / CLIENT_RATE).ceil() as usize).clamp(1, MAX_CLIENT_COUNT)
+        };
+        self.list_bank_rates().into_iter().enumerate().map(count_clients).collect()
+    }
+
+    /// Returns the daily allowance that the busiest bank needs, for its batches in `duration_s` and for its
+    /// duplicate UETRs in a minute.
+    pub fn estimate_daily_bytes(&self, duration_s: f64) -> u64 {
+        let WorkloadOptions { transfers_per_batch, large_batch, repeated_uetr_share, .. } = self.options;
+        let batch_rate = self.list_bank_rates().into_iter().fold(0.0, f64::max);
+        let transfer_rate = batch_rate * transfers_per_batch as f64 + large_batch.unwrap_or(0) as f64;
+        let total_bytes = duration_s * (batch_rate * BATCH_BYTES + transfer_rate * TRANSFER_BYTES);
+        let duplicate_count = 60.0 * BURST_FACTOR * transfer_rate * repeated_uetr_share;
+        (total_bytes as u64)
+            .max((duplicate_count as u64).saturating_mul(DUPLICATE_UETR_BYTES * UNSETTLED_DIVISOR))
     }
 
     /// Signs up to `lookahead_bytes` of batches before it returns.
@@ -270,14 +295,15 @@ mod tests {
     }
 
     fn build_schedule(arguments: &str, banks: std::ops::Range<usize>) -> Vec<Operation> {
+        build_workload(arguments, banks).into_schedule(4_000_000, 1 << 20).collect()
+    }
+
+    fn build_workload(arguments: &str, banks: std::ops::Range<usize>) -> Workload {
         let consortium = TestConsortium::new(8, 1);
         let options = <Arguments as clap::Parser>::parse_from(arguments.split(' ')).options;
         let keys = banks.map(|bank| (bank, consortium.secrets[bank].payment_key.clone())).collect();
         let signer = BatchSigner::new(&consortium.genesis, keys, 0);
-        Workload::new(options, &consortium.genesis, signer)
-            .unwrap()
-            .into_schedule(4_000_000, 1 << 20)
-            .collect()
+        Workload::new(options, &consortium.genesis, signer).unwrap()
     }
 
     #[test]
@@ -304,6 +330,23 @@ mod tests {
             "{repeat_count} of {}",
             uetrs.len()
         );
+    }
+
+    #[test]
+    fn clients_and_allowance_follow_the_rate_of_the_busiest_bank() {
+        // The options, the most clients of a bank, and whether the default allowance suffices for a minute.
+        for (arguments, expected_count, is_default_enough) in [
+            ("lab", 1, true),
+            ("lab --rate 100000 --skew 0", 1, true),
+            ("lab --rate 100000", 3, false),
+            ("lab --rate 100000 --repeated-uetr-share 0", 3, true),
+            ("lab --overload-rate 1000000 --repeated-uetr-share 0", MAX_CLIENT_COUNT, false),
+        ] {
+            let workload = build_workload(arguments, 0..8);
+            assert_eq!(workload.list_client_counts().into_iter().max(), Some(expected_count), "{arguments}");
+            let daily_bytes = workload.estimate_daily_bytes(60.0);
+            assert_eq!(daily_bytes <= meridel_ledger::DEFAULT_DAILY_BYTES, is_default_enough, "{arguments}");
+        }
     }
 
     #[test]

@@ -34,7 +34,8 @@ pub struct SessionOptions<'a> {
     pub halt_policy: HaltPolicy,
     /// See [`Caller::drops_refused`].
     pub drops_refused: bool,
-    pub clients_per_bank: usize,
+    /// By bank index.
+    pub client_counts: &'a [usize],
     pub history_path: Option<&'a Path>,
     /// Time zero, if several processes share it.
     pub start_unix_ms: Option<u64>,
@@ -86,12 +87,12 @@ impl Session {
             duration_us,
             halt_policy,
             drops_refused,
-            clients_per_bank,
+            client_counts,
             history_path,
             start_unix_ms,
         } = *options;
         let recorder = Recorder::new(cluster.get_scratch_directory(), history_path)?;
-        let clients = cluster.connect_clients(clients_per_bank)?;
+        let clients = cluster.connect_clients(client_counts)?;
         let baseline = Baseline {
             statuses: cluster.fetch_statuses(&cluster.banks, STATUS_TIMEOUT),
             disk_bytes: cluster
