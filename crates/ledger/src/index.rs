@@ -8,7 +8,7 @@ use std::{
 
 use foldhash::{HashMap, fast::RandomState};
 use hashbrown::HashTable;
-use meridel_types::{BankId, BatchKey, BatchRecord, BloomFilter, DAY_MS, SignedBatch, Uetr};
+use meridel_types::{BankId, BatchKey, BatchPart, BatchRecord, BloomFilter, DAY_MS, SignedBatch, Uetr};
 
 use crate::{SerialWorkers, Workers};
 
@@ -122,23 +122,25 @@ impl BatchRecords {
         self.uetr_indexes.reserve(uetr_count, |index| self.uetrs[*index as usize].to_key().hash);
     }
 
-    #[inline]
+    #[inline(always)]
     fn find_uetr_index(&self, key: UetrKey) -> Option<usize> {
-        if !self.uetr_filter.may_contain(key.hash) {
-            return None;
-        }
+        if self.uetr_filter.may_contain(key.hash) { self.search_uetr(key) } else { None }
+    }
+
+    #[cold]
+    fn search_uetr(&self, key: UetrKey) -> Option<usize> {
         self.uetr_indexes
             .find(key.hash, |index| key.matches(&self.uetrs[*index as usize]))
             .map(|index| *index as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn has_settled_uetr(&self, key: UetrKey, time_ms: u64) -> bool {
         self.find_uetr_index(key).is_some_and(|index| self.uetrs[index].is_live(time_ms))
     }
 
     /// Sets the end day of a UETR, and returns the previous one. An end day of 0 is the same as no record.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn replace_uetr(&mut self, key: UetrKey, end_day: u32) -> u32 {
         if let Some(index) = self.find_uetr_index(key) {
             return std::mem::replace(&mut self.uetrs[index].end_day, end_day);
@@ -153,15 +155,32 @@ impl BatchRecords {
 
     /// Adds `layers` to `are_absent`, a result of [`BatchIndex::screen_batches`] for earlier entries.
     pub fn screen_layers(layers: &[&Self], batches: &[&SignedBatch], are_absent: &mut [bool]) {
-        let layers = Vec::from_iter(
-            layers.iter().filter(|records| !records.batches.is_empty() || !records.uetrs.is_empty()),
-        );
-        for (batch, is_absent) in std::iter::zip(batches, are_absent) {
+        let mut layers = layers
+            .iter()
+            .filter(|records| !records.batches.is_empty() || !records.uetrs.is_empty())
+            .peekable();
+        if layers.peek().is_none() {
+            return;
+        }
+        let batches = &batches[..are_absent.len()];
+        let (mut id_keys, mut uetr_keys) =
+            (Vec::with_capacity(batches.len()), Vec::with_capacity(10 * batches.len()));
+        for (index, batch) in batches.iter().enumerate() {
+            BatchPart::Uetrs.prefetch_after(index, |index| batches.get(index).copied());
+            id_keys.push(batch.get_id_key());
             let uetrs = batch.transfers.iter().filter_map(|transfer| transfer.uetr);
-            let mut keys = uetrs.map(|uetr| UetrKey::new(batch.debtor, uetr));
-            *is_absent = *is_absent
-                && layers.iter().all(|records| records.get(&batch.get_id_key()).is_none())
-                && keys.all(|key| layers.iter().all(|records| records.find_uetr_index(key).is_none()));
+            uetr_keys.extend(uetrs.map(|uetr| (UetrKey::new(batch.debtor, uetr), index)));
+        }
+        // No lookup of a layer depends on another, so their cache misses overlap.
+        for records in layers {
+            for (key, is_absent) in std::iter::zip(&id_keys, &mut *are_absent) {
+                *is_absent &= records.get(key).is_none();
+            }
+            for (key, index) in &uetr_keys {
+                if records.find_uetr_index(*key).is_some() {
+                    are_absent[*index] = false;
+                }
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 //! A bank's signed batch of transfers.
 
+mod prefetch;
+
 use std::{
     borrow::Cow,
     io,
@@ -7,6 +9,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use prefetch::{BatchPart, preload_batches};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -557,18 +560,6 @@ impl SignedBatch {
     pub fn get_encoded_length(&self) -> usize {
         self.0.encoded.len()
     }
-}
-
-/// Loads the cache lines that lookups by debtor and hash need, in a loop so tight that many misses are in flight at
-/// once. Another core has decoded the batches, so a loop with more work would wait for each.
-pub fn preload_batches<'a>(batches: impl Iterator<Item = &'a SignedBatch>) {
-    let load_fields = |batch: &SignedBatch| {
-        batch.debtor.as_bytes()[0]
-            ^ batch.0.content_hash.0[0]
-            ^ batch.0.id_key.0[0]
-            ^ batch.0.encoded.len() as u8
-    };
-    std::hint::black_box(batches.fold(0, |sum, batch| sum ^ load_fields(batch)));
 }
 
 impl std::ops::Deref for SignedBatch {

@@ -10,8 +10,8 @@ use std::{
 };
 
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, Entry, ExecutedEntry, IndexUpdates, SignedBatch, TableKey as Key,
-    TableKeyHasher, Uetr, compute_uetr_end_day, derive_transaction_records,
+    BankId, BatchKey, BatchPart, BatchRecord, Entry, ExecutedEntry, IndexUpdates, SignedBatch,
+    TableKey as Key, TableKeyHasher, Uetr, compute_uetr_end_day, derive_transaction_records,
 };
 
 use super::{
@@ -222,7 +222,9 @@ impl SharedTable {
         let mut id_keys = Vec::with_capacity(batches.len());
         let (mut uetr_keys, mut uetr_ends) =
             (Vec::with_capacity(10 * batches.len()), Vec::with_capacity(batches.len()));
-        for keys in batches.iter().map(|batch| batch.get_table_keys(&self.hasher)) {
+        for (index, batch) in batches.iter().enumerate() {
+            BatchPart::TableKeys.prefetch_after(index, |index| batches.get(index).copied());
+            let keys = batch.get_table_keys(&self.hasher);
             id_keys.push(keys[0]);
             uetr_keys.extend_from_slice(&keys[1..]);
             uetr_ends.push(uetr_keys.len());
