@@ -57,6 +57,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A batch that the journal lacks has debited the bank. Its log names the position. Check that the payment key has not leaked."
+      - alert: MeridelGatewayQueueNearlyFull
+        expr: meridel_gateway_queued_transfers > 400
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The bank has over 400 of at most 512 waiting transfers. Fund it, or cancel some: at the limit, further ones are rejected with AM04."
+      - alert: MeridelGatewayQueuedTransferExpiring
+        expr: (meridel_gateway_queue_expiry_seconds > 0) - time() < 900
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A waiting transfer expires within 15 minutes. GET /v1/queue lists it. Fund the bank, or ask the counterparty for its leg."
       - alert: MeridelGatewayUnreadableMessage
         expr: increase(meridel_gateway_unreadable_messages_total[1h]) > 0
         labels: { severity: warning }

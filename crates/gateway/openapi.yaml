@@ -19,6 +19,10 @@ paths:
         - { name: date, in: query, description: For a file that does not state it, schema: { $ref: "#/components/schemas/Date" } }
         - { name: atomic, in: query, description: For a file that does not state it, schema: { type: boolean } }
         - { name: priority, in: query, description: Overrides SttlmPrty, schema: { $ref: "#/components/schemas/Priority" } }
+        - { name: queue, in: query, description: Lets a transfer that lacks funds wait in the ledger, schema: { type: boolean } }
+        - { name: trade_id, in: query, description: Makes the one transfer a leg of this trade. It needs the next two., schema: { type: string, minLength: 1, maxLength: 35 } }
+        - { name: receive_currency, in: query, description: Of the creditor's leg, schema: { type: string } }
+        - { name: receive_amount, in: query, description: "Of the creditor's leg, in minor units", schema: { type: integer, minimum: 1 } }
         - { name: allow_similar, in: query, description: Pays a possible_duplicate, schema: { type: boolean } }
         - { name: deliver, in: query, description: Encrypts the body for its one creditor, schema: { type: boolean } }
         - { name: ignore_columns, in: query, description: "CSV columns, separated by commas", schema: { type: string } }
@@ -36,7 +40,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     get:
       operationId: listPayments
-      summary: Lists the pending payments by acceptance, and then the finished ones by the time of their result.
+      summary: Lists the pending payments by acceptance, those that wait in the ledger by position, and then the finished ones by the time of their result.
       parameters:
         - { name: status, in: query, schema: { enum: [pending, finished] } }
         - { name: since, in: query, description: Omits payments that finished before this business day, schema: { $ref: "#/components/schemas/Date" } }
@@ -66,7 +70,7 @@ paths:
       responses: *reports
     delete:
       operationId: withdrawPayment
-      summary: Withdraws a payment that was not signed. Otherwise the answer is 409 with not_withdrawable, or 503 if the withdrawal cannot be confirmed yet.
+      summary: Withdraws a payment that was not signed, or cancels the transfers of it that wait in the ledger. Otherwise the answer is 409 with not_withdrawable, or 503 if that cannot be confirmed yet.
       parameters:
         - $ref: "#/components/parameters/BatchId"
         - $ref: "#/components/parameters/Format"
@@ -133,10 +137,28 @@ paths:
                         suspended: { type: boolean, description: It comes from a backup or from an earlier release and was not sent again }
                         message: { type: string }
         default: { $ref: "#/components/responses/Error" }
+  /v1/queue:
+    get:
+      operationId: listQueue
+      summary: Lists the bank's transfers that wait in the ledger, from a fresh read. They are by currency and in queue order, and the legs of trades are last.
+      responses:
+        "200":
+          description: All of them, whichever client has sent them
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [bank, ledger_size, transfers]
+                additionalProperties: false
+                properties:
+                  bank: { type: string }
+                  ledger_size: { type: integer }
+                  transfers: { type: array, maxItems: 512, items: { $ref: "#/components/schemas/WaitingTransfer" } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/backlog:
     get:
       operationId: getBacklog
-      summary: Counts the payments without a result. The pending counts include the held ones.
+      summary: Counts the payments without a result. The pending counts include the held ones, but not queued_payments, which wait in the ledger.
       responses:
         "200":
           description: The counts
@@ -144,7 +166,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [pending_payments, pending_transfers, held_payments, held_transfers]
+                required: [pending_payments, pending_transfers, held_payments, held_transfers, queued_payments]
                 additionalProperties: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /v1/status:
@@ -297,7 +319,7 @@ components:
       content: &report
         application/json: { schema: { $ref: "#/components/schemas/Report" } }
         application/xml: { schema: { type: string, description: pacs.002.001.10 } }
-    Pending: { description: "The payment is in the journal, and may still settle.", content: *report }
+    Pending: { description: "The payment is in the journal, and a transfer of it may still settle.", content: *report }
     Refused: { description: "The message is repeated (409) or invalid (422), and paid nothing.", content: *report }
     Error:
       description: The request was not carried out, or its result is unknown.
@@ -350,7 +372,7 @@ components:
             type: object
             required: [transfers, next_cursor, complete, is_fresh, ledger_size, ledger_time_ms]
             properties:
-              transfers: { type: array, items: { type: object, required: [position, outcome] } }
+              transfers: { type: array, items: { type: object, required: [position, batch_position, outcome] } }
               next_cursor: { type: [integer, "null"], description: Set if further matches may follow }
               complete: { type: boolean, description: The answer is fresh and has no next page }
               is_fresh: { type: boolean }
@@ -410,11 +432,31 @@ components:
               currency: { type: string }
               amount: { type: integer }
               status: { enum: [settled, rejected, pending] }
-              position: { type: integer }
+              position: { type: integer, description: The entry that has settled it }
+              batch_position: { type: integer, description: Is set if that entry is a resolution }
               transfer_index: { type: integer }
               time_ms: { type: integer }
-              reason: { type: string }
+              reason: { type: string, description: "Why it is rejected, or `queued` while it waits in the ledger" }
               detail: { type: string }
+    WaitingTransfer:
+      type: object
+      required: [position, transfer_index, batch_id, creditor, currency, amount, reference, uetr, priority, expires_at_ms]
+      additionalProperties: false
+      properties:
+        position: { type: integer, description: Of its batch }
+        transfer_index: { type: integer }
+        batch_id: { type: string }
+        creditor: { type: string }
+        currency: { type: string }
+        amount: { type: integer }
+        reference: { type: [string, "null"] }
+        uetr: { type: [string, "null"], format: uuid }
+        priority: { $ref: "#/components/schemas/Priority" }
+        expires_at_ms: { type: integer }
+        trade_id: { type: string, description: Of a leg }
+        receive_currency: { type: string }
+        receive_amount: { type: integer }
+        ends_as: { type: string, description: "The outcome with which the next resolution ends it, as after a freeze in a halt" }
     Summary:
       type: object
       required: [batch_id, status, position, date, value_date, not_before_ms, priority, transfer_count, totals, token, accepted_at_ms]

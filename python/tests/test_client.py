@@ -365,7 +365,7 @@ def test_a_padded_answer_is_refused_before_it_is_decoded(ledger, start_node):
         return raised.value
 
     assert get_failure(20_000).code == "invalid_proof"
-    assert get_failure(90_000).code == "too_large"
+    assert get_failure(transport.MAX_RESPONSE_VALUE_COUNT // 4).code == "too_large"
 
 
 def test_the_value_limit_counts_nested_lists_and_no_text():

@@ -2,7 +2,7 @@
 
 const REQUEST_TIMEOUT_MS = 5000;
 /** These have up to 19 digits, which a JavaScript number would round. */
-const AMOUNT_FIELDS = ["amount", "credit_limit"];
+const AMOUNT_FIELDS = ["amount", "credit_limit", "receive_amount"];
 
 /** `role` is "operator", "client", or null without a token. */
 export const session = { token: "", role: null };

@@ -1,4 +1,4 @@
-// The text of entries: batches, proofs and motions.
+// The text of entries: batches, resolutions, proofs and motions.
 
 import { createBadge, createButton, createElement, createNote, createTable, createUserText } from "./dom.js";
 import { formatBytes, formatName, formatNumber, formatTime, splitVariant } from "./dom.js";
@@ -9,6 +9,7 @@ const OUTCOME_TEXTS = {
   duplicate_uetr: "duplicate UETR: settled earlier",
   repeated_uetr: "UETR repeated in the batch",
   conflict: "conflict: batch id already used",
+  waiting_uetr: "UETR of a waiting transfer",
 };
 
 let exponents = new Map();
@@ -59,7 +60,20 @@ function listOutcomes({ batch: { batch }, result }) {
   return outcomes ?? batch.transfers.map(() => resultName);
 }
 
-function getCancellationKind({ withdrawal, cancellation }) {
+const getOutcomeTone = (outcome) => ({ settled: "good", queued: "neutral" })[outcome] ?? "danger";
+const createOutcomeBadge = (outcome) => createBadge(getOutcomeTone(outcome), OUTCOME_TEXTS[outcome] ?? formatName(outcome));
+
+/** Returns the verdict and the tone of a batch or a resolution. */
+function summarizeOutcomes(outcomes) {
+  const [settledCount, queuedCount] = ["settled", "queued"].map((expected) => outcomes.filter((outcome) => outcome === expected).length);
+  return {
+    verdict: `${formatNumber(settledCount)} of ${formatNumber(outcomes.length)} settled${queuedCount ? `, ${formatNumber(queuedCount)} queued` : ""}`,
+    tone: settledCount + queuedCount < outcomes.length ? "danger" : queuedCount ? "neutral" : "good",
+  };
+}
+
+function getCancellationKind({ withdrawal, cancellation, cancelled_position }) {
+  if (cancelled_position !== undefined) return { title: "Queue cancellation", text: `has cancelled the waiting transfers of position ${cancelled_position}` };
   if (!withdrawal) return { title: "Cancellation", text: "has cancelled a payment" };
   if (withdrawal.message) return { title: "Withdrawal", text: "has withdrawn the payment with this batch id" };
   if (cancellation || !withdrawal.min_ledger_size) return { title: "Late refusal", text: "has refused a payment that came too late to settle" };
@@ -87,19 +101,28 @@ function summarizeCancellation({ batch: { batch }, result }) {
   };
 }
 
-const isCancellation = ({ batch: { batch } }) => Boolean(batch.withdrawal ?? batch.cancellation);
+const isCancellation = ({ batch: { batch } }) => batch.transfers.length === 0;
 
 function summarizeBatch(body) {
   if (isCancellation(body)) return summarizeCancellation(body);
-  const [{ debtor, batch_id }, outcomes] = [body.batch.batch, listOutcomes(body)];
-  const settledCount = outcomes.filter((outcome) => outcome === "settled").length;
+  const [{ debtor, batch_id }, { verdict, tone }] = [body.batch.batch, summarizeOutcomes(listOutcomes(body))];
   const prefix = typeof body.result === "string" ? `${body.result}: ` : "";
   return {
     subject: `Batch of ${debtor}`,
     userText: batch_id,
-    verdict: `${prefix}${formatNumber(settledCount)} of ${formatNumber(outcomes.length)} settled`,
-    tone: settledCount === outcomes.length ? "good" : "danger",
+    verdict: prefix + verdict,
+    tone,
     banks: [debtor],
+    excluded: [],
+  };
+}
+
+function summarizeResolution({ transfers }) {
+  const debtors = [...new Set(transfers.map(({ debtor }) => debtor))];
+  return {
+    subject: debtors.length === 1 ? `Resolution of the queue of ${debtors[0]}` : `Resolution of the queues of ${formatNumber(debtors.length)} banks`,
+    ...summarizeOutcomes(transfers.map(({ outcome }) => outcome)),
+    banks: debtors,
     excluded: [],
   };
 }
@@ -128,7 +151,8 @@ function summarizeDecision({ proof, motion, decision }) {
 /** Returns what a list shows of an entry, without its transfers. `banks` are the members that it concerns. */
 export function summarizeEntry({ position, entry }) {
   const [kind, body] = splitVariant(entry.body);
-  return { position, kind, timeMs: entry.time_ms, ...(kind === "batch" ? summarizeBatch(body) : summarizeDecision(body)) };
+  const summarizeBody = { batch: summarizeBatch, resolution: summarizeResolution }[kind] ?? summarizeDecision;
+  return { position, isDecision: summarizeBody === summarizeDecision, timeMs: entry.time_ms, ...summarizeBody(body) };
 }
 
 export function createEntryList(summaries) {
@@ -140,49 +164,76 @@ export function createEntryList(summaries) {
   return createElement("ul", "entries", ...items);
 }
 
-function describeTransfers(body, pageCount) {
-  const [{ transfers, atomic, date, predecessor, not_before_ms, message }, outcomes] = [body.batch.batch, listOutcomes(body)];
+/** Lists `pageCount` pages of the transfers with `outcomes`, the rejected ones first. `describeRow` takes an index. */
+function createTransferTable(headings, outcomes, pageCount, describeRow) {
   // The transfer that failed an atomic batch comes before those that it took along.
-  const getRank = (index) => ({ settled: 2, atomic_batch_rejected: 1 })[outcomes[index]] ?? 0;
-  const indexes = [...transfers.keys()].sort((left, right) => getRank(left) - getRank(right));
-  const rows = indexes.slice(0, pageCount * TRANSFER_PAGE_SIZE).map((index) => {
-    const [{ creditor, amount, currency, reference, uetr }, outcome] = [transfers[index], outcomes[index]];
-    const details = createElement("span", "", createUserText(reference), uetr ? createElement("code", "", uetr) : "");
-    const badge = createBadge(outcome === "settled" ? "good" : "danger", OUTCOME_TEXTS[outcome] ?? formatName(outcome));
-    return [String(index + 1), creditor, formatAmount(amount, currency), details, badge];
-  });
+  const getRank = (index) => ({ settled: 2, queued: 1, atomic_batch_rejected: 1 })[outcomes[index]] ?? 0;
+  const indexes = [...outcomes.keys()].sort((left, right) => getRank(left) - getRank(right));
+  const rows = indexes.slice(0, pageCount * TRANSFER_PAGE_SIZE).map((index) => [...describeRow(index), createOutcomeBadge(outcomes[index])]);
+  const remainingCount = outcomes.length - rows.length;
+  return [
+    createTable([...headings, "Creditor", "Amount", "Reference", "Outcome"], rows),
+    remainingCount ? createButton("show-more", "", `Show more (${formatNumber(remainingCount)} left)`) : "",
+  ];
+}
+
+function describeTransfer({ creditor, amount, currency, reference, uetr }) {
+  return [creditor, formatAmount(amount, currency), createElement("span", "", createUserText(reference), uetr ? createElement("code", "", uetr) : "")];
+}
+
+const describeTrade = ({ trade_id, receive_amount, receive_currency }) => [
+  " · leg of trade ",
+  createUserText(trade_id),
+  ` for ${formatAmount(receive_amount, receive_currency)}`,
+];
+
+function describeBatch(body, pageCount) {
+  const [{ transfers, atomic, date, predecessor, not_before_ms, message, queue, trade }, outcomes] = [body.batch.batch, listOutcomes(body)];
   const conditions = [`Dated ${date}`, atomic ? " · atomic" : ""];
   if (not_before_ms !== undefined) conditions.push(` · not before ${formatTime(not_before_ms)} UTC`);
   if (predecessor !== undefined) conditions.push(" · after batch ", createUserText(predecessor));
   if (message !== undefined) conditions.push(` · with an encrypted message of ${formatNumber(message.length / 2)} bytes for ${transfers[0].creditor}`);
-  const remainingCount = transfers.length - rows.length;
+  if (queue !== undefined) conditions.push(` · may wait with ${queue} priority`);
+  if (trade !== undefined) conditions.push(...describeTrade(trade));
   return [
     createElement("p", "muted", ...conditions),
-    createTable(["Transfer", "Creditor", "Amount", "Reference", "Outcome"], rows),
-    remainingCount ? createButton("show-more", "", `Show more (${formatNumber(remainingCount)} left)`) : "",
+    outcomes.includes("queued") ? createNote("A queued transfer may have ended since: a later resolution has its final outcome, which meridel lookup finds.") : "",
+    ...createTransferTable(["Transfer"], outcomes, pageCount, (index) => [String(index + 1), ...describeTransfer(transfers[index])]),
   ];
+}
+
+function describeResolution({ transfers }, pageCount) {
+  const describeRow = (index) => {
+    const { debtor, batch_id, batch_position, transfer_index, transfer, trade } = transfers[index];
+    const origin = [createUserText(batch_id), ` · position ${batch_position}, transfer ${transfer_index + 1}`, ...(trade ? describeTrade(trade) : [])];
+    return [createElement("span", "", ...origin), debtor, ...describeTransfer(transfer)];
+  };
+  const outcomes = transfers.map(({ outcome }) => outcome);
+  return createTransferTable(["Batch", "Debtor"], outcomes, pageCount, describeRow);
 }
 
 function describeCancellation({ batch: { batch }, result }) {
   const { debtor, batch_id, cancellation } = batch;
   const hasEffect = typeof result !== "string";
-  const effect = hasEffect ? "A copy that the ledger ordered before this entry stays as it is." : "This entry stops nothing.";
+  const limit = batch.cancelled_position === undefined ? "A copy that the ledger ordered" : "A transfer that ended";
+  const effect = hasEffect ? `${limit} before this entry stays as it is.` : "This entry stops nothing.";
   const rows = cancellation?.batches.map(({ key, first_date, last_date }) => [`${first_date} to ${last_date}`, createElement("code", "", key)]);
   return [
     createElement("p", "", `${debtor} ${getCancellationKind(batch).text}. ${effect}`),
     rows && hasEffect ? createTable(["Stops copies dated", "Hash of id and transfers"], rows) : "",
-    createElement("p", "muted", "Only the debtor has the transfers. The id of this entry is ", createUserText(batch_id), "."),
+    createElement("p", "muted", batch.cancelled_position === undefined ? "Only the debtor has the transfers. " : "", "The id of this entry is ", createUserText(batch_id), "."),
   ];
 }
 
-/** Lists `pageCount` pages of a batch's transfers, the rejected ones first. */
+/** Lists `pageCount` pages of the entry's transfers, the rejected ones first. */
 export function describeReceipt(receipt, pageCount) {
   const { position, timeMs, subject, userText, verdict, tone } = summarizeEntry(receipt);
   const { entry, certificate } = receipt;
-  const batchBody = entry.body.batch;
+  const { batch, resolution } = entry.body;
   return [
     createNote(`Position ${position} · epoch ${entry.epoch} · ${formatTime(timeMs)} UTC · ${certificate.votes.signers.length} signers`),
     createElement("p", "", createElement("b", "", subject), " ", createUserText(userText), " ", createBadge(tone, verdict)),
-    ...(!batchBody ? [] : isCancellation(batchBody) ? describeCancellation(batchBody) : describeTransfers(batchBody, pageCount)),
+    ...(!batch ? [] : isCancellation(batch) ? describeCancellation(batch) : describeBatch(batch, pageCount)),
+    ...(resolution ? describeResolution(resolution, pageCount) : []),
   ];
 }

@@ -28,7 +28,7 @@ export class History {
     const text = await fetchText(`v1/receipts/${position}`);
     this.#remainingBytes -= text.length;
     const summary = summarizeEntry(parseJson(text));
-    if (summary.kind !== "batch") this.decisions.set(position, summary);
+    if (summary.isDecision) this.decisions.set(position, summary);
     return summary;
   }
 
@@ -58,7 +58,7 @@ export class History {
     }
     while (pendingEnds.length && this.#remainingBytes > 0) {
       const position = pendingEnds.at(-1);
-      const isDecision = (await this.#loadSummary(position)).kind !== "batch";
+      const { isDecision } = await this.#loadSummary(position);
       pendingEnds.pop();
       if (isDecision && position > (pendingEnds.at(-1) ?? -1) + 1) pendingEnds.push(position - 1);
     }

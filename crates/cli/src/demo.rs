@@ -1,19 +1,19 @@
-//! `meridel demo`: the main job and an exclusion, on a temporary local cluster.
+//! `meridel demo`: the main job, a gridlock, a freeze and an exclusion, on a temporary local cluster.
 
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use meridel_client::{Client, get_unix_ms};
-use meridel_devnet::{Devnet, DevnetOptions};
+use meridel_devnet::{DEFAULT_BALANCE_MAJOR_UNITS, Devnet, DevnetOptions};
 use meridel_iso20022::{Directory, ParseOptions, parse_payment_file};
 use meridel_types::{
-    Approval, BankId, DEFAULT_VALIDITY_MS, Date, MotionAction, Receipt, ReceiptFile, SignedMotion,
-    select_default_scheme,
+    Approval, BankId, Batch, DEFAULT_VALIDITY_MS, Date, MotionAction, Outcome, Priority, Receipt,
+    ReceiptFile, SignedMotion, Transfer, select_default_scheme,
 };
 use serde_json::{Value, json};
 
@@ -29,6 +29,8 @@ const PAYMENTS_CSV: &str = "creditor,currency,amount,reference\n\
     B002ZZT0,EUR,1250.00,INV-1\n\
     B003ZZT0,JPY,980000,INV-2\n\
     B004ZZT0,USD,2000000000.00,INV-3\n";
+/// In cents: twice the opening balance.
+const GRIDLOCK_AMOUNT: u64 = 200 * DEFAULT_BALANCE_MAJOR_UNITS as u64;
 const RECEIPT_FILE_NAMES: [&str; 2] = ["receipt-epoch-0.json", "receipt-epoch-1.json"];
 
 #[derive(Args)]
@@ -104,11 +106,20 @@ impl Demo<'_> {
         self.output.print_progress("3. Submitting the same batch again")?;
         self.show_retry(&client, &first, date).await?;
 
+        self.output.print_progress("4. Three banks owe each other in a circle, each twice its balance")?;
+        self.resolve_gridlock(date).await?;
+
+        self.output.print_progress(&format!(
+            "5. {} suspects a theft of its payment key, and freezes its debits",
+            client.get_bank()
+        ))?;
+        self.freeze_bank(&client, date).await?;
+
         let last_node = self.devnet.get_node(node_count - 1);
-        self.output.print_progress(&format!("4. Excluding {} by a motion", last_node.get_bank()))?;
+        self.output.print_progress(&format!("6. Excluding {} by a motion", last_node.get_bank()))?;
         self.exclude_bank(&client, last_node.get_bank()).await?;
 
-        self.output.print_progress("5. The excluded bank has lost its vote, and still pays")?;
+        self.output.print_progress("7. The excluded bank has lost its vote, and still pays")?;
         let excluded_client = Client::from_config_file(&last_node.get_client_config_path())?;
         let second = self.submit_payments(&excluded_client, "demo-2", date).await?;
         self.write_receipt(&excluded_client, &second, RECEIPT_FILE_NAMES[1])?;
@@ -139,7 +150,7 @@ impl Demo<'_> {
         let start_time = Instant::now();
         let receipt = client.submit_batch(&client.sign_batch(batch)?).await?;
         let (elapsed, signer_count) = (start_time.elapsed(), receipt.certificate.votes.signers.count());
-        self.print_detail(&describe_entry(genesis, receipt.position, &receipt.entry, |_| true))?;
+        self.print_detail(&describe_entry(genesis, receipt.position, &receipt.entry))?;
         self.print_detail(&format!("receipt with {signer_count} signers, verified after {elapsed:.1?}"))?;
         Ok(receipt)
     }
@@ -159,19 +170,57 @@ impl Demo<'_> {
         ))
     }
 
+    async fn resolve_gridlock(&self, date: Date) -> Result<()> {
+        let mut last = None;
+        for (debtor, creditor) in [(1, 2), (2, 3), (3, 1)] {
+            let client = Client::from_config_file(&self.devnet.get_node(debtor).get_client_config_path())?;
+            let (creditor, currency) = (BankId::from_devnet_index(creditor), "EUR".parse()?);
+            let transfer =
+                Transfer { creditor, currency, amount: GRIDLOCK_AMOUNT, reference: None, uetr: None };
+            let batch = Batch {
+                queue: Some(Priority::Normal),
+                ..client.build_batch("circle", date, false, vec![transfer])
+            };
+            let receipt = client.submit_batch(&client.sign_batch(batch)?).await?;
+            self.print_detail(&summarize_entry(client.get_genesis(), receipt.position, &receipt.entry))?;
+            last = Some((client, receipt));
+        }
+        let (client, receipt) = last.expect("the circle has three banks");
+        let status = client.wait_for_outcomes(receipt, Duration::ZERO).await?;
+        ensure!(status.count_transfers(Outcome::Settled) == 1, "the ledger has not resolved the gridlock");
+        for resolved in status.resolved.values() {
+            let resolution = client.get_committed_receipt(resolved.position).await?;
+            self.print_detail(&describe_entry(client.get_genesis(), resolution.position, &resolution.entry))?;
+        }
+        Ok(())
+    }
+
+    async fn freeze_bank(&self, client: &Client, date: Date) -> Result<()> {
+        let action = MotionAction::Freeze { bank: client.get_bank() };
+        self.pass_motion(client, action, 1).await?;
+        let receipt = self.submit_payments(client, "stolen", date).await?;
+        ensure!(receipt.entry.count_settled_transfers() == 0, "the frozen bank has paid");
+        Ok(())
+    }
+
     async fn exclude_bank(&self, client: &Client, bank: BankId) -> Result<()> {
-        let action = MotionAction::Exclude { bank };
+        let quorum = client.get_verifier().get_newest_membership().get_quorum();
+        self.print_detail(&format!("{quorum} banks approve with their governance keys"))?;
+        self.pass_motion(client, MotionAction::Exclude { bank }, quorum).await?;
+        self.show_membership(client).await
+    }
+
+    /// The first `approval_count` banks approve.
+    async fn pass_motion(&self, client: &Client, action: MotionAction, approval_count: usize) -> Result<()> {
         let motion = build_motion(client.get_genesis(), action, "demo".into(), DEFAULT_VALIDITY_MS)?;
-        let (digest, quorum) =
-            (motion.compute_digest(), client.get_verifier().get_newest_membership().get_quorum());
+        let digest = motion.compute_digest();
         let approve = |node: &meridel_devnet::Node| {
             Ok(Approval::new(node.get_bank(), &node.read_secrets()?.governance_key, &digest))
         };
-        let approvals = self.devnet.get_nodes()[..quorum].iter().map(approve).collect::<Result<_>>()?;
+        let approvals =
+            self.devnet.get_nodes()[..approval_count].iter().map(approve).collect::<Result<_>>()?;
         let receipt = client.submit_motion(&SignedMotion { motion, approvals }).await?;
-        self.print_detail(&format!("{quorum} banks approved with their governance keys"))?;
-        self.print_detail(&summarize_entry(client.get_genesis(), receipt.position, &receipt.entry))?;
-        self.show_membership(client).await
+        self.print_detail(&summarize_entry(client.get_genesis(), receipt.position, &receipt.entry))
     }
 
     fn write_receipt(&self, client: &Client, receipt: &Receipt, file_name: &str) -> Result<()> {
@@ -181,7 +230,7 @@ impl Demo<'_> {
 
     fn verify_offline(&self) -> Result<()> {
         self.output
-            .print_progress("6. The cluster has stopped. Verifying the receipt files with genesis alone")?;
+            .print_progress("8. The cluster has stopped. Verifying the receipt files with genesis alone")?;
         for file_name in RECEIPT_FILE_NAMES {
             let mut file: ReceiptFile = read_json(&self.output_directory.join(file_name), "receipt")?;
             file.verify(self.devnet.get_genesis())?;

@@ -3,8 +3,8 @@
 use meridel_client::LedgerStatus;
 use meridel_iso20022::format_amount;
 use meridel_types::{
-    Addresses, BankId, Batch, BatchResult, Currency, Decision, Entry, EntryBody, Genesis, Halt, Member,
-    Membership, MotionAction, Outcome, Transfer,
+    Addresses, BankId, Batch, BatchResult, BatchStatus, Currency, Decision, Entry, EntryBody, Genesis, Halt,
+    Member, Membership, MotionAction, Outcome, Receipt, TradeTerms, Transfer, TransferRecord,
 };
 use serde::Serialize;
 
@@ -140,45 +140,76 @@ pub fn describe_transfer(genesis: &Genesis, transfer: &Transfer) -> String {
     format!("{amount} to {}{reference}", transfer.creditor)
 }
 
+pub fn describe_trade(genesis: &Genesis, trade: &TradeTerms) -> String {
+    format!(
+        "leg of trade {:?} for {}",
+        trade.trade_id,
+        format_money(genesis, trade.receive_currency, trade.receive_amount)
+    )
+}
+
 /// Describes a batch without transfers.
 fn describe_record(batch: &Batch) -> String {
-    let text = match &batch.withdrawal {
-        Some(withdrawal) if !withdrawal.message.is_empty() => "records a withdrawal",
+    let mut parts = Vec::from_iter(match &batch.withdrawal {
+        Some(withdrawal) if !withdrawal.message.is_empty() => Some("records a withdrawal".into()),
         Some(withdrawal) if withdrawal.min_ledger_size > 0 && batch.cancellation.is_none() => {
-            "revokes earlier signatures"
+            Some("revokes earlier signatures".into())
         }
-        _ => "records a late refusal",
-    };
+        None if batch.cancellation.is_none() => None,
+        _ => Some("records a late refusal".into()),
+    });
     let cancelled = batch.cancellation.iter().flat_map(|cancellation| &cancellation.batches);
-    let ranges = cancelled
-        .map(|record| format!(", cancels {} for {} to {}", record.key, record.first_date, record.last_date));
-    ranges.fold(text.into(), |text, range| text + &range)
+    parts.extend(
+        cancelled.map(|record| {
+            format!("cancels {} for {} to {}", record.key, record.first_date, record.last_date)
+        }),
+    );
+    parts.extend(
+        batch
+            .cancelled_position
+            .map(|position| format!("cancels the waiting transfers of position {position}")),
+    );
+    parts.join(", ")
+}
+
+fn summarize_outcomes(outcomes: &[Outcome]) -> String {
+    let count_transfers = |expected| outcomes.iter().filter(|outcome| **outcome == expected).count();
+    let text = format!("{} of {} transfers settled", count_transfers(Outcome::Settled), outcomes.len());
+    match count_transfers(Outcome::Queued) {
+        0 => text,
+        queued_count => format!("{text}, {queued_count} queued"),
+    }
+}
+
+fn list_outcomes(entry: &Entry) -> Vec<Outcome> {
+    entry.list_transfers(0).map(|record| record.outcome).collect()
 }
 
 /// Returns one line.
 pub fn summarize_entry(genesis: &Genesis, position: u64, entry: &Entry) -> String {
+    summarize_with_outcomes(genesis, position, entry, &list_outcomes(entry))
+}
+
+fn summarize_with_outcomes(genesis: &Genesis, position: u64, entry: &Entry, outcomes: &[Outcome]) -> String {
     let body = match &entry.body {
         EntryBody::Batch { batch, result } => {
             let result = match result {
                 BatchResult::Executed(_) if batch.transfers.is_empty() => describe_record(batch),
-                BatchResult::Executed(outcomes) => {
-                    let settled_count =
-                        outcomes.iter().filter(|outcome| **outcome == Outcome::Settled).count();
-                    format!("{settled_count} of {} transfers settled", outcomes.len())
-                }
+                BatchResult::Executed(_) => summarize_outcomes(outcomes),
                 BatchResult::Conflict => "conflict, nothing settled".into(),
                 BatchResult::Expired => "expired, nothing settled".into(),
             };
             let message = batch.message.as_ref().map_or("", |_| ", with a message");
-            format!("batch {:?} of {}, dated {}{message}: {result}", batch.batch_id, batch.debtor, batch.date)
-        }
-        EntryBody::Resolution { transfers } => {
+            let trade = batch
+                .trade
+                .as_ref()
+                .map_or(String::new(), |trade| format!(", {}", describe_trade(genesis, trade)));
             format!(
-                "resolution: {} of {} ended transfers settled",
-                entry.count_settled_transfers(),
-                transfers.len()
+                "batch {:?} of {}, dated {}{message}{trade}: {result}",
+                batch.batch_id, batch.debtor, batch.date
             )
         }
+        EntryBody::Resolution { .. } => format!("resolution of the queues: {}", summarize_outcomes(outcomes)),
         EntryBody::Proof { proof, decision } => {
             format!("proof against {}: {}", proof.offender, describe_decision(decision))
         }
@@ -193,23 +224,32 @@ pub fn summarize_entry(genesis: &Genesis, position: u64, entry: &Entry) -> Strin
     format!("position {position}, epoch {}, {}: {body}", entry.epoch, format_time(entry.time_ms))
 }
 
-/// Returns the summary, and a line for each transfer whose outcome `is_listed` selects.
-pub fn describe_entry(
-    genesis: &Genesis,
-    position: u64,
-    entry: &Entry,
-    is_listed: fn(&Outcome) -> bool,
-) -> String {
+/// Returns the summary, and a line for each transfer.
+pub fn describe_entry(genesis: &Genesis, position: u64, entry: &Entry) -> String {
     let mut text = summarize_entry(genesis, position, entry);
-    if let EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } = &entry.body {
-        for (number, (transfer, outcome)) in (1..).zip(std::iter::zip(&batch.transfers, outcomes)) {
-            if is_listed(outcome) {
-                text += &format!(
-                    "\n  transfer {number}: {}: {}",
-                    describe_transfer(genesis, transfer),
-                    format_name(outcome)
-                );
-            }
+    for TransferRecord { debtor, batch_id, batch_position, transfer_index, transfer, outcome, .. } in
+        entry.list_transfers(position)
+    {
+        let batch = match batch_position == position {
+            true => String::new(),
+            false => format!("batch {batch_id:?} of {debtor} at position {batch_position}, "),
+        };
+        let (number, transfer) = (transfer_index + 1, describe_transfer(genesis, transfer));
+        text += &format!("\n  {batch}transfer {number}: {transfer}: {}", format_name(outcome));
+    }
+    text
+}
+
+/// Returns the summary with the newest outcomes, and a line for each transfer that has not settled with its batch.
+pub fn describe_batch_status(genesis: &Genesis, status: &BatchStatus) -> String {
+    let Receipt { position, entry, .. } = &status.receipt;
+    let outcomes = Vec::from_iter(status.list_statuses().map(|newest| newest.outcome));
+    let mut text = summarize_with_outcomes(genesis, *position, entry, &outcomes);
+    for (record, newest) in std::iter::zip(entry.list_transfers(*position), status.list_statuses()) {
+        if record.outcome != Outcome::Settled {
+            let (number, transfer) = (record.transfer_index + 1, describe_transfer(genesis, record.transfer));
+            text += &format!("\n  transfer {number}: {transfer}: {}", format_name(newest.outcome));
+            text.extend((newest.position != *position).then(|| format!(" at position {}", newest.position)));
         }
     }
     text

@@ -20,11 +20,19 @@ pub enum SubmitFailure {
     Unknown(String),
 }
 
+/// Holds the batch id.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "batch {0:?} cannot be cancelled: no transfer of it waits, and none was cancelled; `meridel lookup --batch-id` lists its outcomes"
+)]
+pub struct NotWithdrawableError(pub String);
+
 /// Returns the stable snake_case code of the first cause that has one.
 fn find_error_code(error: &anyhow::Error) -> Value {
     match error.downcast_ref() {
         Some(MessageError::NotFound(_)) => return json!("not_found"),
         Some(MessageError::Unreadable(_)) => return json!("unreadable_message"),
+        None if error.is::<NotWithdrawableError>() => return json!("not_withdrawable"),
         _ => {}
     }
     let client_error = match error.downcast_ref() {

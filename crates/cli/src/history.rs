@@ -109,12 +109,26 @@ pub async fn show_feed(arguments: FeedArguments, output: &Output) -> Result<()> 
     Ok(())
 }
 
+/// Names the batch's position, if `position` is that of a resolution.
+fn describe_origin(position: u64, batch_position: u64) -> String {
+    if position == batch_position { String::new() } else { format!(", queued at position {batch_position}") }
+}
+
 fn describe_movement(genesis: &Genesis, movement: &Movement) -> String {
     let source = match &movement.source {
-        MovementSource::Transfer { debtor, creditor, batch_id, reference, has_message, .. } => {
+        MovementSource::Transfer {
+            debtor,
+            creditor,
+            batch_id,
+            reference,
+            has_message,
+            batch_position,
+            ..
+        } => {
+            let origin = describe_origin(movement.position, *batch_position);
             let reference = reference.as_ref().map_or(String::new(), |text| format!(", reference {text:?}"));
             let message = if *has_message { ", with a message" } else { "" };
-            format!("from {debtor} to {creditor}, batch {batch_id:?}{reference}{message}")
+            format!("from {debtor} to {creditor}, batch {batch_id:?}{origin}{reference}{message}")
         }
         MovementSource::Funding { note, .. } => format!("by motion, note {note:?}"),
     };
@@ -161,12 +175,20 @@ pub async fn find_transfers(arguments: LookupArguments, output: &Output) -> Resu
     let index = HistoryIndex::open(client.clone())?;
     let lookup = run_with_progress(&index, run_lookup(&index, request, &time_zone)).await?;
     output.print_result(&lookup, || {
-        let describe =
-            |TransferMatch { position, debtor, batch_id, transfer, outcome, .. }: &TransferMatch| {
-                let (transfer, outcome) =
-                    (describe_transfer(client.get_genesis(), transfer), format_name(outcome));
-                format!("position {position}, batch {batch_id:?} of {debtor}: {transfer}: {outcome}\n")
-            };
+        let describe = |TransferMatch {
+                            position,
+                            debtor,
+                            batch_id,
+                            batch_position,
+                            transfer,
+                            outcome,
+                            ..
+                        }: &TransferMatch| {
+            let origin = describe_origin(*position, *batch_position);
+            let (transfer, outcome) =
+                (describe_transfer(client.get_genesis(), transfer), format_name(outcome));
+            format!("position {position}, batch {batch_id:?} of {debtor}{origin}: {transfer}: {outcome}\n")
+        };
         let Lookup { key, page, .. } = &lookup;
         let key = match key {
             LookupKey::Uetr(uetr) => format!("UETR {uetr}"),

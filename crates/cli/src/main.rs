@@ -30,6 +30,7 @@ mod output;
 mod privileged_ports;
 mod privileges;
 mod proof;
+mod queue;
 mod read;
 mod receipt;
 mod recovery;
@@ -59,7 +60,7 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Start a local cluster, settle batches, verify receipts, exclude a voter, and stop
+    /// Start a local cluster, settle batches, resolve a gridlock, freeze a bank, exclude a voter, and stop
     Demo(demo::DemoArguments),
     /// Create or reopen a local cluster, and run it until SIGINT or SIGTERM
     Devnet(devnet::DevnetArguments),
@@ -73,6 +74,9 @@ enum Command {
     Gateway(gateway::GatewayArguments),
     /// Sign and submit a CSV, pacs.008, pacs.009 or pacs.004 file, and verify its receipt
     Submit(submit::SubmitArguments),
+    /// List or cancel the own bank's transfers that wait for funds or for the other leg of a trade
+    #[command(subcommand)]
+    Queue(queue::QueueCommand),
     /// Read a balance, fresh and verified
     Balance(read::BalanceArguments),
     /// Read the epoch, quorum and halt, fresh and verified
@@ -188,6 +192,7 @@ async fn run_tool(command: Command, output: &Output) -> Result<()> {
         Command::Demo(arguments) => demo::run_demo(arguments, output).await,
         Command::Devnet(arguments) => devnet::run_devnet(arguments, output).await,
         Command::Submit(arguments) => submit::submit_file(arguments, output).await,
+        Command::Queue(command) => queue::run_command(command, output).await,
         Command::Balance(arguments) => read::show_balance(arguments, output).await,
         Command::Status(arguments) => read::show_status(arguments, output).await,
         Command::Members(arguments) => read::show_members(arguments, output).await,

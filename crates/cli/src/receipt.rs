@@ -7,8 +7,8 @@ use clap::Args;
 use meridel_client::{Client, ClientConfig, Verifier};
 use meridel_keystore::read_genesis;
 use meridel_types::{
-    BankId, BatchResult, Decision, EntryBody, Genesis, Membership, Outcome, RECEIPT_VERSION, Receipt,
-    ReceiptFile,
+    BankId, BatchResult, BatchStatus, Decision, EntryBody, Genesis, Membership, Outcome, QueuedTransfer,
+    RECEIPT_VERSION, Receipt, ReceiptFile,
 };
 use serde::Serialize;
 
@@ -35,19 +35,28 @@ pub struct ReceiptSummary<'a> {
 #[derive(Serialize)]
 #[serde(untagged)]
 enum BodySummary<'a> {
-    Batch { debtor: BankId, batch_id: &'a str, outcomes: &'a [Outcome] },
+    Batch { debtor: BankId, batch_id: &'a str, outcomes: Vec<Outcome> },
     Governance { decision: &'a Decision },
-    Resolution { transfers: &'a [meridel_types::QueuedTransfer] },
+    Resolution { transfers: &'a [QueuedTransfer] },
 }
 
 impl<'a> ReceiptSummary<'a> {
+    /// Has the newest outcomes instead of those in the receipt.
+    pub fn from_status(status: &'a BatchStatus) -> Self {
+        let mut summary = Self::new(&status.receipt);
+        if let BodySummary::Batch { outcomes, .. } = &mut summary.body {
+            *outcomes = status.list_statuses().map(|status| status.outcome).collect();
+        }
+        summary
+    }
+
     pub fn new(receipt: &'a Receipt) -> Self {
         let (result, body) = match &receipt.entry.body {
             EntryBody::Batch { batch, result } => {
                 let (result, outcomes) = match result {
-                    BatchResult::Executed(outcomes) => ("receipt", &outcomes[..]),
-                    BatchResult::Conflict => ("conflict", &[][..]),
-                    BatchResult::Expired => ("expired", &[][..]),
+                    BatchResult::Executed(outcomes) => ("receipt", outcomes.clone()),
+                    BatchResult::Conflict => ("conflict", Vec::new()),
+                    BatchResult::Expired => ("expired", Vec::new()),
                 };
                 (result, BodySummary::Batch { debtor: batch.debtor, batch_id: &batch.batch_id, outcomes })
             }
@@ -115,7 +124,7 @@ pub async fn fetch_receipt(arguments: ReceiptArguments, output: &Output) -> Resu
     write_receipt(&client, receipt_file, &receipt, arguments.omit_epoch_links).await?;
     refresh_members(&client).await;
     output.print_result(&ReceiptSummary::new(&receipt), || {
-        describe_entry(client.get_genesis(), receipt.position, &receipt.entry, |_| true)
+        describe_entry(client.get_genesis(), receipt.position, &receipt.entry)
     })
 }
 
@@ -174,7 +183,7 @@ fn print_valid_receipt(
     let summary = ReceiptSummary::new(receipt);
     let signer_count = summary.signer_count;
     output.print_result(&Verification { valid: true, voter_count, quorum, summary }, || {
-        let entry = describe_entry(genesis, receipt.position, &receipt.entry, |_| true);
+        let entry = describe_entry(genesis, receipt.position, &receipt.entry);
         format!("valid: signed by {signer_count} of {voter_count} voters (quorum {quorum})\n{entry}")
     })
 }

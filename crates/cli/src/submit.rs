@@ -20,16 +20,17 @@ use meridel_iso20022::{
     Directory, MAX_FILE_BYTES, OriginalMessage, ParseOptions, Reason, Rejection, StatusReport, TextEncoding,
     format_amount, parse_payment_file,
 };
-use meridel_types::{BatchResult, Date, EntryBody, ErrorCode, Halt, Outcome, Receipt, SignedBatch};
+use meridel_types::{BatchResult, BatchStatus, Date, EntryBody, ErrorCode, Halt, Receipt, SignedBatch};
 use serde_json::json;
 
 use crate::{
     connect::{CONFIG_VARIABLE, CallArguments, refresh_members},
-    describe::{describe_entry, describe_halt},
+    describe::{describe_batch_status, describe_halt},
     failure::SubmitFailure,
     files::{OutputFile, read_bounded},
     index::{run_with_progress, save_records},
     output::{Output, print_note},
+    queue::QueueingArguments,
     receipt::{ReceiptSummary, write_receipt},
 };
 
@@ -66,6 +67,8 @@ pub struct SubmitArguments {
     /// Send the file along, encrypted for its one creditor; up to 64 KiB
     #[arg(long)]
     deliver: bool,
+    #[command(flatten)]
+    queueing: QueueingArguments,
     /// Write the receipt to this file
     #[arg(long, value_name = "OUT")]
     receipt: Option<PathBuf>,
@@ -75,7 +78,7 @@ pub struct SubmitArguments {
     /// Write a pacs.002 status report to this file
     #[arg(long, value_name = "OUT")]
     pacs002: Option<PathBuf>,
-    /// The time after the start of the command from which the batch is recorded as expired
+    /// The time after the start of the command from which the batch, or a transfer that waits, is expired
     #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
     expires_in_s: u32,
     /// Print the parsed file, and sign and send nothing
@@ -126,6 +129,10 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
     };
 
     let refusal_context = || format!("nothing from {} was submitted", arguments.file.display());
+    let queue_options = arguments
+        .queueing
+        .build_options(|currency| client.get_genesis().find_exponent(currency))
+        .with_context(refusal_context)?;
     let message = parse_for_ledger(&client, &bytes, &options).await.with_context(refusal_context)?;
     let (journal_path, _temporary_directory) = locate_journal(&client)?;
     let (journal, journal_exit) =
@@ -138,6 +145,7 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
             warn_about_ignored_columns(&message.ignored_columns);
             message.payment = message.payment.with_similar_allowed(arguments.allow_similar);
             message.payment.delivery = arguments.deliver.then(|| Delivery::File(bytes[..].into()));
+            queue_options.apply_to_message(&mut message);
             submit_message(&client, &driver, message, bytes.len(), start, validity_ms, timeout).await
         }
         Err(rejection) => {
@@ -160,21 +168,22 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         }
     };
     warn_on_error(closure);
-    let receipt = match result {
-        PaymentResult::Ordered(receipt) => receipt,
+    let status = match result {
+        PaymentResult::Ordered(status) => status,
         PaymentResult::Refused(refusal) => {
             write_report(report)?;
             return Err(convert_refusal(&refusal)).with_context(refusal_context);
         }
     };
+    let receipt = &status.receipt;
     if arguments.deliver && receipt.entry.as_batch().is_some_and(|batch| batch.message.is_none()) {
         print_note(
             "warning: the file is not delivered: an earlier copy had no message, or the creditor is no member",
         );
     }
-    let outcome = report_receipt(&client, &receipt, output);
+    let outcome = report_receipt(&client, &status, output);
     write_report(report)
-        .and(write_receipt(&client, receipt_file, &receipt, arguments.omit_epoch_links).await)
+        .and(write_receipt(&client, receipt_file, receipt, arguments.omit_epoch_links).await)
         .context("the batch has a receipt, which submitting the same file again returns")?;
     refresh_members(&client).await;
     outcome
@@ -211,6 +220,10 @@ fn print_dry_run(
             .map(|()| file),
         false => Ok(file),
     })
+    .and_then(|file| {
+        let queue_options = arguments.queueing.build_options(|currency| directory.find_exponent(currency))?;
+        queue_options.check_file(&file).map(|()| file)
+    })
     .with_context(|| format!("{} is refused", arguments.file.display()))?;
     if let Some(marker) = file.test_marker.as_ref().filter(|_| !options.accepts_test_messages) {
         print_note(&format!("warning: {marker}, so a submission needs accept_test_messages = true"));
@@ -244,7 +257,7 @@ async fn parse_for_ledger(
 }
 
 /// Without a `state_directory`, each run reads the history into a temporary journal.
-fn locate_journal(client: &Client) -> Result<(PathBuf, Option<tempfile::TempDir>)> {
+pub fn locate_journal(client: &Client) -> Result<(PathBuf, Option<tempfile::TempDir>)> {
     if let Ok(path) = Journal::get_path(client) {
         return Ok((path, None));
     }
@@ -305,8 +318,8 @@ async fn submit_message(
             submit_payment(client, driver, &Arc::new(payment), start, validity_ms, timeout).await,
         ),
         Ok((payment, Some(refusal))) => {
-            let result = PaymentResult::Refused(refusal);
-            let report = driver.build_report(&payment, &result).await;
+            let mut result = PaymentResult::Refused(refusal);
+            let report = driver.build_report(&payment, &mut result).await;
             (original, report.map(|report| Answer { result, report }).map_err(Into::into))
         }
         Err(error) => (original, Err(error)),
@@ -323,9 +336,9 @@ async fn submit_payment(
 ) -> Result<Answer> {
     let send_batch = |batch| wait_for_receipt(client, batch, timeout);
     let mut result = driver.settle_payment(payment, start, validity_ms, send_batch).await?;
-    let report = driver.build_report(payment, &result).await?;
+    let report = driver.build_report(payment, &mut result).await?;
     match &result {
-        PaymentResult::Ordered(Receipt { entry, .. }) => {
+        PaymentResult::Ordered(BatchStatus { receipt: Receipt { entry, .. }, .. }) => {
             if let EntryBody::Batch { batch, .. } = &entry.body
                 && (&batch.batch_id, batch.date) != (&payment.batch.batch_id, payment.batch.date)
             {
@@ -338,7 +351,7 @@ async fn submit_payment(
         PaymentResult::Refused(refusal) => {
             if let Some(receipt) = driver.obtain_conflict_receipt(payment, refusal, send_batch).await {
                 print_note(&format!("note: {}", refusal.message));
-                result = PaymentResult::Ordered(receipt);
+                result = PaymentResult::Ordered(receipt.into());
             }
         }
     }
@@ -425,12 +438,11 @@ impl MissingReceipt {
     }
 }
 
-fn report_receipt(client: &Client, receipt: &Receipt, output: &Output) -> Result<()> {
-    output.print_result(&ReceiptSummary::new(receipt), || {
-        let is_rejected = |outcome: &Outcome| *outcome != Outcome::Settled;
-        describe_entry(client.get_genesis(), receipt.position, &receipt.entry, is_rejected)
+fn report_receipt(client: &Client, status: &BatchStatus, output: &Output) -> Result<()> {
+    output.print_result(&ReceiptSummary::from_status(status), || {
+        describe_batch_status(client.get_genesis(), status)
     })?;
-    match &receipt.entry.body {
+    match &status.receipt.entry.body {
         EntryBody::Batch { batch, result: BatchResult::Conflict } => Err(SubmitFailure::Conflict(format!(
             "batch id {:?} was already used with another date or content; nothing from this file settled",
             batch.batch_id

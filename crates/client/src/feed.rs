@@ -4,7 +4,7 @@
 //! fresh read. So a lying node can omit nothing.
 
 use meridel_iso20022::{Movement, list_movements};
-use meridel_types::{BankId, EntryBody, HistoryPage, Receipt, Uetr};
+use meridel_types::{BankId, HistoryPage, Receipt, Uetr};
 use serde::Serialize;
 
 use crate::{Client, ClientError, HistoryReader, VerifiedRead};
@@ -63,6 +63,7 @@ impl Client {
 
     /// Returns the receipt and the transfer index of every transfer with `uetr` whose ledger time
     /// is at least `since_ms`, whatever its outcome. An empty result proves that there is none.
+    /// A queued transfer is listed again with its resolution, and its index among the transfers of that.
     pub async fn find_transfers_by_uetr(
         &self,
         uetr: Uetr,
@@ -73,9 +74,11 @@ impl Client {
         let mut matches = Vec::new();
         while let Some(page) = reader.read_page().await? {
             for (position, entry) in std::iter::zip(page.frontier.get_size().., &page.entries) {
-                let EntryBody::Batch { batch, .. } = &entry.body else { continue };
-                let has_uetr = |index: &usize| batch.transfers[*index].uetr == Some(uetr);
-                let indexes: Vec<_> = (0..batch.transfers.len()).filter(has_uetr).collect();
+                let transfers = entry.as_batch().into_iter().flat_map(|batch| &batch.transfers);
+                let transfers =
+                    transfers.chain(entry.get_resolved_transfers().iter().map(|queued| &queued.transfer));
+                let matching = transfers.enumerate().filter(|(_, transfer)| transfer.uetr == Some(uetr));
+                let indexes = Vec::from_iter(matching.map(|(index, _)| index));
                 if !indexes.is_empty() {
                     let receipt = self.get_committed_receipt(position).await?;
                     matches.extend(indexes.into_iter().map(|index| (receipt.clone(), index)));

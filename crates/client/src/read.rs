@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridel_types::{
     Account, BankId, Certificate, Controls, Currency, ErrorCode, Halt, Hash, LedgerCommitment, MemberRecord,
-    Membership, Nonce, ReadProof, ReadQuery,
+    Membership, Nonce, QueuedTransfer, ReadProof, ReadQuery,
     api::{Request, Response},
     health::MAX_LEDGER_LEAD_MS,
 };
@@ -27,7 +27,10 @@ pub struct VerifiedRead {
     pub controls: Controls,
     /// Empty unless the read asked for them.
     pub members: Vec<MemberRecord>,
-    /// With `proof`, it lets others verify the accounts. The proof omits the members.
+    /// The bank's waiting transfers: by currency, in the order of each queue, and then the legs of trades. Empty
+    /// unless the read asked for them.
+    pub queue: Vec<QueuedTransfer>,
+    /// With `proof`, it lets others verify the accounts. The proof omits the members and the queue.
     pub query: ReadQuery,
     pub proof: Arc<ReadProof>,
 }
@@ -103,7 +106,16 @@ impl Client {
         bank: Option<BankId>,
         include_members: bool,
     ) -> Result<VerifiedRead, ClientError> {
-        let query = ReadQuery { include_members, ..ReadQuery::new(Nonce::generate(), bank) };
+        self.run_read(ReadQuery { include_members, ..ReadQuery::new(Nonce::generate(), bank) }).await
+    }
+
+    /// Reads the ledger state, with the accounts and the waiting transfers of `bank`.
+    pub async fn read_queue(&self, bank: BankId) -> Result<VerifiedRead, ClientError> {
+        self.run_read(ReadQuery { include_queue: true, ..ReadQuery::new(Nonce::generate(), Some(bank)) })
+            .await
+    }
+
+    async fn run_read(&self, query: ReadQuery) -> Result<VerifiedRead, ClientError> {
         let (request, verifier) = (&Request::Read(query), &self.inner.verifier);
         // The voters of a closed epoch could certify any nonce with their old keys.
         let oldest_epoch = verifier.read_newest_epoch().await;
@@ -132,12 +144,13 @@ impl Client {
                 controls: leaf.map_or_else(Controls::default, |leaf| leaf.controls),
                 accounts: leaf.map_or_else(Vec::new, |leaf| leaf.accounts.clone()),
                 members: proof.members.take().unwrap_or_default(),
-                query: ReadQuery { include_members: false, ..query },
+                queue: proof.queue.take().unwrap_or_default(),
+                query: ReadQuery::new(query.nonce, query.bank),
                 proof: proof.into(),
             })
         };
         let read = self.call_with_failover(CallKind::Control, attempt).await?;
-        if include_members {
+        if query.include_members {
             self.update_members(read.membership.get_epoch(), read.members.clone()).await;
         }
         Ok(read)

@@ -36,18 +36,21 @@ impl Client {
     /// Asks the nodes for the rules of the newest verified epoch, unless they are known. Call it after a read.
     /// An upgrade to version 4 or later closes its epoch, so one answer for each epoch suffices.
     pub async fn refresh_rule_set(&self) -> RuleSet {
+        self.fetch_rule_set().await.unwrap_or_else(|| self.get_rule_set())
+    }
+
+    /// Like [`Self::refresh_rule_set`], but returns `None` if the nodes have not answered for that epoch.
+    pub async fn fetch_rule_set(&self) -> Option<RuleSet> {
         let RuleVersionCache { version, checked_epoch } = &self.inner.rule_version;
         if version.load(Relaxed) < RULES_VERSION {
             let (epoch, mut checked_epoch) =
                 (self.get_verifier().get_newest_epoch(), checked_epoch.lock().await);
-            if *checked_epoch < Some(epoch)
-                && let Some(fetched_version) = Box::pin(self.fetch_rules_version(epoch)).await
-            {
-                version.fetch_max(fetched_version, Relaxed);
+            if *checked_epoch < Some(epoch) {
+                version.fetch_max(Box::pin(self.fetch_rules_version(epoch)).await?, Relaxed);
                 *checked_epoch = Some(epoch);
             }
         }
-        self.get_rule_set()
+        Some(self.get_rule_set())
     }
 
     /// One other node must not decide, since a batch with a condition of later rules is never ordered.

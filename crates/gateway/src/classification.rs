@@ -17,10 +17,18 @@ pub(crate) const MAX_SCANNED_COUNT: usize = 8;
 pub(crate) enum Status {
     /// `sequence` is that of the gateway's payment. It is `None` for one of `meridel submit`.
     Open { sequence: Option<u64>, is_held: bool },
-    /// Ordered at `position`. A known transfer has always settled; a batch may have rejected some.
-    Ordered { position: u64, rejected_count: usize },
+    /// Ordered at `position`. A known transfer has always settled; a batch may have rejected some, and some may wait.
+    Ordered { position: u64, rejected_count: usize, waiting_count: usize },
+    /// A transfer of the batch at `position` that waits in the ledger. Like an open one, it may settle or not.
+    Queued { position: u64 },
     /// An earlier transfer of the new message.
     SameMessage,
+}
+
+impl Status {
+    pub const fn from_settlement(position: u64) -> Self {
+        Self::Ordered { position, rejected_count: 0, waiting_count: 0 }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -96,13 +104,13 @@ enum Relation {
 pub(crate) fn classify_message<'a>(message: &Identity, known: &'a Known) -> Classification<'a> {
     // Several batches have the id only if a library, or version 0.1.0, used it again.
     let rank_retry = |batch: &&KnownBatch| {
-        let settled_count = match batch.status {
+        let unrejected_count = match batch.status {
             Status::Ordered { rejected_count, .. } => Some(message.transfers.len() - rejected_count),
             _ => None,
         };
         let has_same_date =
             message.content.as_ref().is_some_and(|content| content.date == batch.content.date);
-        (settled_count, has_same_date, batch.batch_id == message.batch_id)
+        (unrejected_count, has_same_date, batch.batch_id == message.batch_id)
     };
     let batches = known.batches.iter().filter(|batch| has_same_id(message, batch));
     if let Some(batch) = batches.clone().filter(|batch| is_retry(message, batch)).max_by_key(rank_retry) {
@@ -114,7 +122,10 @@ pub(crate) fn classify_message<'a>(message: &Identity, known: &'a Known) -> Clas
     let mut matches = list_matches(message, known);
     let is_behind = |(_, relation, status): &(_, _, _)| {
         message.content.is_some()
-            && matches!((relation, status), (Relation::SamePayment, Status::Open { .. }))
+            && matches!(
+                (relation, status),
+                (Relation::SamePayment, Status::Open { .. } | Status::Queued { .. })
+            )
     };
     if !matches.iter().all(is_behind) {
         return Classification::Duplicates(matches.into_iter().map(|(duplicate, ..)| duplicate).collect());
@@ -386,10 +397,13 @@ impl fmt::Display for Status {
         match self {
             Self::Open { is_held: true, .. } => write!(formatter, "is held"),
             Self::Open { .. } => write!(formatter, "is pending"),
-            Self::Ordered { position, rejected_count: 0 } => {
+            Self::Queued { position } | Self::Ordered { position, waiting_count: 1.., .. } => {
+                write!(formatter, "waits in the queue since position {position}")
+            }
+            Self::Ordered { position, rejected_count: 0, .. } => {
                 write!(formatter, "settled at position {position}")
             }
-            Self::Ordered { position, rejected_count } => {
+            Self::Ordered { position, rejected_count, .. } => {
                 write!(
                     formatter,
                     "was ordered at position {position} with {rejected_count} rejected transfers"

@@ -18,7 +18,7 @@ use meridel_types::{
 use crate::{
     cancellation::RecordSender,
     identity::{BatchContent, Identity},
-    journal::{Attempt, Delay, Journal, LedgerView, Verdict},
+    journal::{Attempt, Delay, Journal, LedgerView, OrderedCopy, Verdict},
     ledger_time::check_ledger_time,
     message::{Message, Payment},
     result::{PaymentResult, Refusal, is_conflict},
@@ -107,23 +107,20 @@ impl Driver {
     /// change its report, so that needs no quorum.
     async fn find_settled_copy(&self, payment: &Payment) -> Result<Option<u64>, Error> {
         let copy = self.journal.find_ordered_copy(payment.compute_identity()).await?;
-        Ok(copy.and_then(|(position, rejected_count)| (rejected_count == 0).then_some(position)))
+        Ok(copy.filter(|copy| copy.settled_count == payment.batch.transfers.len()).map(|copy| copy.position))
     }
 
-    /// Returns the position of a copy in the index of which a transfer settled, and the number of such transfers.
-    pub(crate) async fn find_paid_position(&self, payment: &Payment) -> Result<Option<(u64, usize)>, Error> {
-        let (copy, transfer_count) = (
-            self.journal.find_ordered_copy(payment.compute_identity()).await?,
-            payment.batch.transfers.len(),
-        );
-        Ok(copy.and_then(|(position, rejected_count)| {
-            (rejected_count < transfer_count).then(|| (position, transfer_count - rejected_count))
-        }))
+    /// Returns a copy in the index of which a transfer has settled or waits.
+    pub(crate) async fn find_paid_position(&self, payment: &Payment) -> Result<Option<OrderedCopy>, Error> {
+        let copy = self.journal.find_ordered_copy(payment.compute_identity()).await?;
+        Ok(copy.filter(|copy| copy.settled_count + copy.waiting_count > 0))
     }
 
     /// Returns the receipt of that copy.
     pub(crate) async fn find_paid_copy(&self, payment: &Payment) -> Result<Option<Receipt>> {
-        let Some((position, _)) = self.find_paid_position(payment).await? else { return Ok(None) };
+        let Some(OrderedCopy { position, .. }) = self.find_paid_position(payment).await? else {
+            return Ok(None);
+        };
         Ok(Some(self.client.get_committed_receipt(position).await?))
     }
 
@@ -215,7 +212,7 @@ impl Driver {
                     self.journal.index_history(receipt.certificate.header.ledger).await?;
                 }
                 match is_foreign {
-                    false => PaymentResult::Ordered(receipt),
+                    false => PaymentResult::Ordered(self.select_receipt(payment, receipt).await?.into()),
                     // The check has seen this conflict, and the index has no entry with the id. Each conflict
                     // keeps an id reserved, so the ledger can remember one for longer than the index.
                     true if is_conflict(&receipt.entry) && receipt.position < ledger.size => {
@@ -229,7 +226,7 @@ impl Driver {
                 }
             }
             Verdict::Retry { position } => {
-                PaymentResult::Ordered(self.client.get_committed_receipt(position).await?)
+                PaymentResult::Ordered(self.client.get_committed_receipt(position).await?.into())
             }
             Verdict::Refuse(refusal) => PaymentResult::Refused(refusal),
             Verdict::Wait(Delay::Behind { cause, .. }) => bail!(cause),
@@ -251,6 +248,18 @@ impl Driver {
         Ok(Some(result))
     }
 
+    /// Returns the receipt of a copy with another spelling of the id that waits, if `receipt` pays nothing. A report
+    /// of `receipt` would call the payment rejected while it can still settle.
+    async fn select_receipt(&self, payment: &Payment, receipt: Receipt) -> Result<Receipt> {
+        if receipt.entry.count_settled_transfers() + receipt.entry.count_queued_transfers() == 0
+            && let Some(OrderedCopy { position, waiting_count: 1.., .. }) =
+                self.find_paid_position(payment).await?
+        {
+            return Ok(self.client.get_committed_receipt(position).await?);
+        }
+        Ok(receipt)
+    }
+
     /// Returns the final verdict on a payment that a check has refused: a refusal, or the retry of a copy that
     /// is older than the index or was ordered before the ledger recorded the refusal.
     async fn confirm_refusal(
@@ -267,7 +276,7 @@ impl Driver {
         }
         self.record_refusal(payment, refusal.is_past_date_window, ledger.time_ms, sender).await?;
         let copy = self.journal.find_ordered_copy(payment.compute_identity()).await?;
-        Ok(copy.map_or(Verdict::Refuse(refusal), |(position, _)| Verdict::Retry { position }))
+        Ok(copy.map_or(Verdict::Refuse(refusal), |copy| Verdict::Retry { position: copy.position }))
     }
 
     /// Repeats attempts until the payment has a result. It expires `validity_ms` after `start`.
@@ -285,7 +294,7 @@ impl Driver {
             if matches!(&receipt.entry.body, EntryBody::Batch { batch, .. } if identify(batch) == identify(&payment.batch))
                 && self.journal.has_entry(position, &receipt.entry).await?
             {
-                return Ok(PaymentResult::Ordered(receipt));
+                return Ok(PaymentResult::Ordered(receipt.into()));
             }
         }
         let mut stale_check_count = 0;
@@ -321,12 +330,16 @@ impl Driver {
         }
     }
 
-    /// Returns the status of each transfer. A rejected one that another batch has paid, even later, is AM05.
+    /// Adds the indexed resolutions to `result`, and returns the status of each transfer. A rejected one that another
+    /// batch has paid, even later, is AM05.
     pub async fn build_report(
         &self,
         payment: &Payment,
-        result: &PaymentResult,
+        result: &mut PaymentResult,
     ) -> Result<StatusReport, Error> {
+        if let PaymentResult::Ordered(status) = result {
+            self.journal.update_status(status).await?;
+        }
         let mut duplicates = Vec::new();
         if result.has_rejected_transfer() {
             duplicates = self.journal.list_duplicates(payment.compute_identity()).await?;
@@ -388,8 +401,9 @@ impl Driver {
             if let Some(payment) = payable
                 && let Some(receipt) = self.find_paid_copy(payment).await?
             {
-                let result = PaymentResult::Ordered(receipt);
-                return Ok((result.clone(), self.build_report(payment, &result).await?));
+                let mut result = PaymentResult::Ordered(receipt.into());
+                let report = self.build_report(payment, &mut result).await?;
+                return Ok((result, report));
             }
             if let Some(Verdict::Refuse(known)) = verdict {
                 refusal = Some(known.add_cause(&rejection));

@@ -21,6 +21,8 @@ mod ledger_time;
 pub mod lookup;
 pub mod message;
 mod monitoring;
+mod queue_watcher;
+pub mod queueing;
 pub mod result;
 mod scheduler;
 mod screening;
@@ -61,6 +63,7 @@ use crate::{
     journal::{BackupSummary, GatewayLock, Journal, Staging},
     message::FileParser,
     monitoring::Monitor,
+    queue_watcher::QueueWatcher,
     submitter::Submitter,
 };
 
@@ -91,6 +94,7 @@ struct Gateway {
     copies: CopyBudget,
     file_parser: Arc<FileParser>,
     history: HistoryService,
+    queue_watcher: Arc<QueueWatcher>,
 }
 
 /// Runs a gateway until SIGINT or SIGTERM. Prints `ready` and its URL once it listens.
@@ -190,7 +194,9 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     // Standard output may be a full pipe. A descriptor of its own keeps the lock of `io::stdout` free.
     let mut stdout = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
     std::thread::spawn(move || stdout.write_all(ready_line.as_bytes()));
+    let driver = Driver::new(client.clone(), journal);
     let gateway = Arc::new(Gateway {
+        queue_watcher: QueueWatcher::start(driver.clone(), history.feed_index.clone(), Arc::clone(&monitor)),
         parsers: BlockingPool::new(MAX_PARSER_COUNT),
         file_parser: Arc::new(FileParser::new(client.clone())),
         copies: CopyBudget::new(),
@@ -202,7 +208,7 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
         monitor,
         balances: BalanceGauges::start(client.clone()),
         journal_path,
-        driver: Driver::new(client.clone(), journal),
+        driver,
         client,
         submitter,
     });

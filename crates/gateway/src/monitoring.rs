@@ -4,6 +4,7 @@ use std::{fmt, time::Duration};
 
 use axum::http::StatusCode;
 use meridel_iso20022::{PaymentStatus, StatusReport};
+use meridel_types::{Outcome, Receipt};
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -71,7 +72,11 @@ impl Monitor {
         registry.register("messages", "Payment messages, by what became of them", self.messages.clone());
         registry.register("results", "Final results of accepted payments", self.results.clone());
         registry.register("transfers", "Transfers in those results", self.transfers.clone());
-        registry.register("payment_duration_seconds", "From being due to the result", self.durations.clone());
+        registry.register(
+            "payment_duration_seconds",
+            "From being due to the receipt",
+            self.durations.clone(),
+        );
         registry.register(
             "unreadable_messages",
             "Failures to open a delivered message",
@@ -123,17 +128,34 @@ impl Monitor {
         tracing::info!(token, batch_id, outcome = "invalid", code, "received a payment");
     }
 
+    /// A payment with a queued transfer is counted by a later call of [`Self::record_final_result`].
     pub fn record_result(&self, payment: &Payment, result: &PaymentResult, duration: Duration) {
-        let (batch, settled) = (&payment.batch, result.count_settled_transfers());
+        let receipt = result.get_receipt().inspect(|_| self.durations.observe(duration.as_secs_f64()));
+        match receipt.filter(|_| result.has_queued_transfer()) {
+            Some(Receipt { position, entry, .. }) => {
+                let (token, batch_id) = (payment.get_token_name(), &payment.batch.batch_id);
+                tracing::info!(
+                    token,
+                    batch_id,
+                    position,
+                    queued = entry.count_queued_transfers(),
+                    "queued a payment"
+                );
+            }
+            None => self.record_final_result(payment, result),
+        }
+    }
+
+    pub fn record_final_result(&self, payment: &Payment, result: &PaymentResult) {
+        let (batch, settled) = (&payment.batch, result.count_transfers(Outcome::Settled));
         let (status, rejected) =
             (result.get_status_name(batch.transfers.len()), batch.transfers.len() - settled);
         self.results.get_or_create(&[("status", status.into())]).inc();
         self.count_transfers(settled, rejected);
         let (position, code) = match result {
-            PaymentResult::Ordered(receipt) => (Some(receipt.position), None),
+            PaymentResult::Ordered(status) => (Some(status.receipt.position), None),
             PaymentResult::Refused(refusal) => (None, Some(refusal.reason.get_iso_code())),
         };
-        position.inspect(|_| self.durations.observe(duration.as_secs_f64()));
         let token = payment.get_token_name();
         tracing::info!(
             token,

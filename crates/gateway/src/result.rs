@@ -1,15 +1,16 @@
-//! The final result of a payment, and the status of each of its transfers.
+//! The result of a payment, and the status of each of its transfers.
 
 use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, Rejection, StatusReport};
-use meridel_types::{BatchResult, Entry, EntryBody, Receipt};
+use meridel_types::{BatchResult, BatchStatus, Entry, EntryBody, Outcome, Receipt};
 use serde::{Deserialize, Serialize};
 
 use crate::classification::{Duplicate, KnownBatch, Status};
 
 #[derive(Clone, Debug)]
 pub enum PaymentResult {
-    /// The receipt may be that of an earlier copy, with another date or spelling of the id.
-    Ordered(Receipt),
+    /// The receipt may be that of an earlier copy, with another date or spelling of the id. The result is final
+    /// unless a transfer waits, and [`crate::driver::Driver::build_report`] adds the resolutions that the journal has.
+    Ordered(BatchStatus),
     Refused(Refusal),
 }
 
@@ -72,16 +73,25 @@ impl Refusal {
 
 impl PaymentResult {
     pub(crate) fn get_receipt(&self) -> Option<&Receipt> {
-        if let Self::Ordered(receipt) = self { Some(receipt) } else { None }
+        if let Self::Ordered(status) = self { Some(&status.receipt) } else { None }
     }
 
-    pub(crate) fn count_settled_transfers(&self) -> usize {
-        self.get_receipt().map_or(0, |receipt| receipt.entry.count_settled_transfers())
+    pub(crate) fn count_transfers(&self, outcome: Outcome) -> usize {
+        if let Self::Ordered(status) = self { status.count_transfers(outcome) } else { 0 }
+    }
+
+    /// Whether its entry has queued a transfer, which may have ended since.
+    pub(crate) fn has_queued_transfer(&self) -> bool {
+        self.get_receipt().is_some_and(|receipt| receipt.entry.count_queued_transfers() > 0)
     }
 
     /// Returns the `status` of the report on a payment of `transfer_count` transfers.
     pub(crate) fn get_status_name(&self, transfer_count: usize) -> &'static str {
-        format_status(self.count_settled_transfers(), transfer_count)
+        format_status(
+            self.count_transfers(Outcome::Settled),
+            self.count_transfers(Outcome::Queued),
+            transfer_count,
+        )
     }
 
     /// Whether the payment has used up its batch id.
@@ -90,10 +100,9 @@ impl PaymentResult {
     }
 
     pub(crate) fn has_rejected_transfer(&self) -> bool {
-        self.get_receipt().is_none_or(|Receipt { entry, .. }| match &entry.body {
-            EntryBody::Batch { batch, .. } => entry.count_settled_transfers() < batch.transfers.len(),
-            _ => false,
-        })
+        let unrejected_count = self.count_transfers(Outcome::Settled) + self.count_transfers(Outcome::Queued);
+        let batch = self.get_receipt().map(|receipt| receipt.entry.as_batch());
+        batch.is_none_or(|batch| batch.is_some_and(|batch| unrejected_count < batch.transfers.len()))
     }
 
     /// `current_duplicates` are the table's matches now. They can only show that a rejected transfer has
@@ -104,9 +113,7 @@ impl PaymentResult {
         current_duplicates: &[Duplicate],
     ) -> StatusReport {
         let (mut report, duplicates) = match self {
-            Self::Ordered(receipt) => {
-                (StatusReport::from_entry(original, receipt.position, &receipt.entry), &[][..])
-            }
+            Self::Ordered(status) => (StatusReport::from_status(original, status), &[][..]),
             Self::Refused(refusal) => {
                 let rejection = Rejection { original: Some(Box::new(original)), ..refusal.to_rejection() };
                 (StatusReport::from_rejection(&rejection), &refusal.duplicates[..])
@@ -149,8 +156,13 @@ impl PaymentResult {
     }
 }
 
-pub(crate) fn format_status(settled_count: usize, transfer_count: usize) -> &'static str {
+pub(crate) fn format_status(
+    settled_count: usize,
+    waiting_count: usize,
+    transfer_count: usize,
+) -> &'static str {
     match settled_count {
+        _ if waiting_count > 0 => "pending",
         0 => "rejected",
         _ if settled_count < transfer_count => "partially_settled",
         _ => "settled",

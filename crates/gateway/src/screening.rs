@@ -1,4 +1,5 @@
-//! The checks that only a new payment must pass: the limits of a delivered file, and the original of a return.
+//! The checks that only a new payment must pass: the limits of a delivered file, the options for the queue, and the
+//! original of a return.
 
 use std::sync::Arc;
 
@@ -30,6 +31,9 @@ impl Driver {
             Some(_) => check_deliverable(transfers.iter().map(|transfer| transfer.creditor), file_length),
             None => Ok(()),
         };
+        if check.is_ok() && payment.batch.can_wait() {
+            check = Box::pin(self.check_queueing(&payment.batch)).await?;
+        }
         if let Some(original_uetr) =
             payment.original.transactions.first().and_then(|first| first.returned_uetr)
             && check.is_ok()
@@ -65,15 +69,15 @@ impl Driver {
             bail!(PendingCopyError { original: self.describe_payment(&payment), rejection });
         }
         let entries = self.journal.search_date_window(&payment, ledger).await?;
-        let result = match self.journal.find_earlier_use(payment.compute_identity(), time_ms, entries).await?
-        {
-            Some(Verdict::Retry { position }) => {
-                PaymentResult::Ordered(self.client.get_committed_receipt(position).await?)
-            }
-            Some(Verdict::Refuse(known)) => PaymentResult::Refused(known.add_cause(&rejection)),
-            _ => PaymentResult::Refused(Refusal::from_rejection(rejection)),
-        };
-        let report = self.build_report(&payment, &result).await?;
+        let mut result =
+            match self.journal.find_earlier_use(payment.compute_identity(), time_ms, entries).await? {
+                Some(Verdict::Retry { position }) => {
+                    PaymentResult::Ordered(self.client.get_committed_receipt(position).await?.into())
+                }
+                Some(Verdict::Refuse(known)) => PaymentResult::Refused(known.add_cause(&rejection)),
+                _ => PaymentResult::Refused(Refusal::from_rejection(rejection)),
+            };
+        let report = self.build_report(&payment, &mut result).await?;
         Ok((result, report))
     }
 }

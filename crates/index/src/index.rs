@@ -338,7 +338,7 @@ impl HistoryIndex {
     }
 
     /// Returns once more than `size` entries are indexed, and polls a node until then.
-    pub(crate) async fn wait_for_growth(&self, size: u64) {
+    pub async fn wait_for_growth(&self, size: u64) {
         let mut snapshots = self.shared.store.snapshot.subscribe();
         let poll_forever = async {
             loop {

@@ -2,7 +2,7 @@
 
 use futures_util::StreamExt;
 use itertools::Itertools;
-use meridel_types::{BankId, Batch, BatchResult, EntryBody, Outcome, Receipt, Transfer, Uetr};
+use meridel_types::{BankId, BatchResult, EntryBody, Outcome, Receipt, Transfer, TransferRecord, Uetr};
 use serde::Serialize;
 
 use crate::{
@@ -37,7 +37,7 @@ pub struct LookupQuery {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct LookupPage {
-    /// In the order of the ledger, whatever their outcome.
+    /// In the order of the ledger, whatever their outcome. A queued transfer that has ended is listed twice.
     pub transfers: Vec<TransferMatch>,
     /// Set if further matches may follow.
     pub next_cursor: Option<u64>,
@@ -53,6 +53,8 @@ pub struct TransferMatch {
     pub time_ms: u64,
     pub debtor: BankId,
     pub batch_id: String,
+    /// Differs from `position` for the final outcome of a queued transfer, which a resolution states.
+    pub batch_position: u64,
     pub transfer_index: usize,
     #[serde(flatten)]
     pub transfer: Transfer,
@@ -85,33 +87,49 @@ impl LookupKey {
         }
     }
 
-    fn is_match(&self, batch: &Batch, transfer: &Transfer) -> bool {
+    fn is_match(&self, batch_id: &str, transfer: &Transfer) -> bool {
         match self {
             Self::Uetr(uetr) => transfer.uetr == Some(*uetr),
             Self::Reference(reference) => transfer.reference.as_ref() == Some(reference),
-            Self::BatchId(batch_id) => batch.batch_id == *batch_id,
+            Self::BatchId(expected_id) => batch_id == expected_id,
         }
     }
 
-    fn list_matches(&self, receipt: &Receipt) -> Vec<TransferMatch> {
-        let EntryBody::Batch { batch, result } = &receipt.entry.body else { return Vec::new() };
-        let build_match = |(transfer_index, transfer): (usize, &Transfer)| {
-            Some(TransferMatch {
-                position: receipt.position,
-                time_ms: receipt.entry.time_ms,
+    fn list_matches(&self, &Receipt { position, ref entry, .. }: &Receipt) -> Vec<TransferMatch> {
+        let time_ms = entry.time_ms;
+        if let EntryBody::Batch { batch, result: result @ (BatchResult::Conflict | BatchResult::Expired) } =
+            &entry.body
+        {
+            let build_match = |(transfer_index, transfer): (usize, &Transfer)| TransferMatch {
+                position,
+                time_ms,
                 debtor: batch.debtor,
                 batch_id: batch.batch_id.clone(),
+                batch_position: position,
                 transfer_index,
                 transfer: transfer.clone(),
+                outcome: MatchOutcome::Batch(result.clone()),
                 has_message: batch.find_message(transfer.creditor).is_some(),
-                outcome: match result {
-                    BatchResult::Executed(outcomes) => MatchOutcome::Transfer(*outcomes.get(transfer_index)?),
-                    result => MatchOutcome::Batch(result.clone()),
-                },
-            })
+            };
+            let transfers = batch.transfers.iter().enumerate();
+            return transfers
+                .filter(|(_, transfer)| self.is_match(&batch.batch_id, transfer))
+                .map(build_match)
+                .collect();
+        }
+        let build_match = |record: TransferRecord| TransferMatch {
+            position,
+            time_ms,
+            debtor: record.debtor,
+            batch_id: record.batch_id.into(),
+            batch_position: record.batch_position,
+            transfer_index: record.transfer_index,
+            transfer: record.transfer.clone(),
+            outcome: MatchOutcome::Transfer(record.outcome),
+            has_message: record.has_message,
         };
-        let transfers = batch.transfers.iter().enumerate();
-        transfers.filter(|(_, transfer)| self.is_match(batch, transfer)).filter_map(build_match).collect()
+        let records = entry.list_transfers(position);
+        records.filter(|record| self.is_match(record.batch_id, record.transfer)).map(build_match).collect()
     }
 }
 

@@ -151,16 +151,20 @@ impl IndexState {
     }
 
     fn add_identifiers(&self, entry: &Entry, records: &mut Vec<Record>) {
-        let EntryBody::Batch { batch, .. } = &entry.body else { return };
         let mut add_identifier = |table, identifier: &[u8]| {
             let mut record = build_identifier_prefix(table, identifier);
             record.extend(encode_position(self.get_size()));
             records.push(record);
         };
-        add_identifier(Table::BatchIds, batch.batch_id.as_bytes());
-        for transfer in &batch.transfers {
-            transfer.uetr.iter().for_each(|uetr| add_identifier(Table::Uetrs, &uetr.0));
-            transfer.reference.iter().for_each(|text| add_identifier(Table::References, text.as_bytes()));
+        let batches = entry.as_batch().map(|batch| (&batch.batch_id, &batch.transfers[..]));
+        let resolved = entry.get_resolved_transfers().iter();
+        let resolved = resolved.map(|queued| (&queued.batch_id, std::slice::from_ref(&queued.transfer)));
+        for (batch_id, transfers) in batches.into_iter().chain(resolved) {
+            add_identifier(Table::BatchIds, batch_id.as_bytes());
+            for transfer in transfers {
+                transfer.uetr.iter().for_each(|uetr| add_identifier(Table::Uetrs, &uetr.0));
+                transfer.reference.iter().for_each(|text| add_identifier(Table::References, text.as_bytes()));
+            }
         }
     }
 

@@ -123,9 +123,9 @@ fn format_account_id(bank: BankId, currency: Currency) -> String {
 /// Importers drop an entry whose id they know, so the two sides of a bank's transfer to itself differ.
 fn format_entry_id(movement: &Movement) -> String {
     match &movement.source {
-        MovementSource::Transfer { debtor, creditor, transfer_index, .. } => {
+        MovementSource::Transfer { debtor, creditor, transfer_index, batch_position, .. } => {
             let suffix = if debtor == creditor && movement.amount > 0 { "-C" } else { "" };
-            format_transfer_reference(movement.position, *transfer_index) + suffix
+            format_transfer_reference(*batch_position, *transfer_index) + suffix
         }
         MovementSource::Funding { .. } => movement.position.to_string(),
     }
@@ -238,7 +238,7 @@ impl Schema {
                 xml.write_text("AcctSvcrRef", entry_id);
                 xml.write_identifier("EndToEndId", reference.as_deref());
                 xml.write_uetr("UETR", uetr.filter(|_| has_uetr_element));
-                xml.write_text("ClrSysRef", &format_transfer_reference(movement.position, *transfer_index));
+                xml.write_text("ClrSysRef", &format_transfer_reference(*batch_position, *transfer_index));
                 xml.close_element();
                 self.write_transaction_amount(xml, account, movement.amount)?;
                 self.write_parties(xml, *debtor, *creditor, account.currency);

@@ -85,9 +85,16 @@ impl<W: Write> CsvWriter<W> {
         row.amount = format_amount(movement.amount, self.header.exponent);
         match &movement.source {
             MovementSource::Transfer {
-                debtor, creditor, batch_id, transfer_index, reference, uetr, ..
+                debtor,
+                creditor,
+                batch_id,
+                transfer_index,
+                reference,
+                uetr,
+                batch_position,
+                ..
             } => {
-                row.transfer_index = Some(*transfer_index);
+                (row.position, row.transfer_index) = (Some(*batch_position), Some(*transfer_index));
                 row.counterparty = if is_debit { creditor } else { debtor }.to_string();
                 row.batch_id = escape_formulas(batch_id);
                 row.reference = escape_formulas(reference.as_deref().unwrap_or_default());

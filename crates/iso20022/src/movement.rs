@@ -87,6 +87,10 @@ pub fn list_movements(bank: BankId, position: u64, entry: &Entry) -> Vec<Movemen
             }
         }
     }
+    // The transfers of a resolution settle together, so no running balance may pass the credit limit.
+    if let EntryBody::Resolution { .. } = entry.body {
+        movements.sort_by_key(|movement| movement.amount < 0);
+    }
     if let EntryBody::Motion { motion: signed, decision: Decision::Applied { .. } } = &entry.body
         && let MotionAction::Fund { bank: funded, currency, amount } = signed.motion.action
         && funded == bank

@@ -1,6 +1,6 @@
 //! pacs.002 answers to payment files.
 
-use meridel_types::{BatchResult, Entry, EntryBody, Hash, Outcome};
+use meridel_types::{BatchResult, BatchStatus, Entry, EntryBody, Hash, Outcome, TransferStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,14 +15,20 @@ const MAX_DETAIL_CHARACTERS: usize = 105;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum PaymentStatus {
-    /// A verified receipt shows the transfer as settled at this position and index in its batch.
+    /// The verified entry at `position` has settled the transfer: that of its batch, or a later resolution.
     Settled {
         position: u64,
+        /// Is set if a resolution has settled the transfer.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        batch_position: Option<u64>,
         transfer_index: usize,
         time_ms: u64,
     },
-    /// There is no receipt, so the transfer may still settle.
+    /// The transfer may still settle: it has no receipt, or it waits in the ledger.
     Pending {
+        /// `Queued` in the second case.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        reason: Option<Outcome>,
         detail: String,
     },
     Rejected {
@@ -32,17 +38,28 @@ pub enum PaymentStatus {
 }
 
 impl PaymentStatus {
-    pub fn from_outcome(outcome: Outcome, position: u64, transfer_index: usize, time_ms: u64) -> Self {
+    fn from_status(status: TransferStatus, batch_position: u64, transfer_index: usize) -> Self {
+        let TransferStatus { outcome, position, time_ms } = status;
         let (reason, detail) = match outcome {
-            Outcome::Settled => return Self::Settled { position, transfer_index, time_ms },
-            Outcome::Queued => return Self::Pending { detail: "the transfer waits in the queue".into() },
+            Outcome::Settled => {
+                let batch_position = (batch_position != position).then_some(batch_position);
+                return Self::Settled { position, batch_position, transfer_index, time_ms };
+            }
+            Outcome::Queued => {
+                return Self::Pending {
+                    reason: Some(outcome),
+                    detail: "the transfer waits in the queue".into(),
+                };
+            }
             Outcome::QueueFull => {
                 (Reason::InsufficientFunds, "the transfer cannot settle now, and the queue cannot take it")
             }
             Outcome::WaitingUetr => {
                 (Reason::RepeatedIdentifier, "a transfer with this UETR waits in the queue")
             }
-            Outcome::Cancelled => (Reason::Withdrawn, "the debtor cancelled the transfer while it waited"),
+            Outcome::Cancelled => {
+                (Reason::Withdrawn, "the debtor cancelled the waiting transfer, or replaced its payment key")
+            }
             Outcome::Expired => (Reason::Expired, "the transfer expired while it waited"),
             Outcome::InsufficientFunds => (Reason::InsufficientFunds, "insufficient funds"),
             Outcome::UnknownCreditor => (Reason::UnknownCreditor, "the creditor is not a member"),
@@ -93,7 +110,7 @@ impl StatusReport {
             PaymentStatus::Rejected { reason, .. } => {
                 PaymentStatus::Rejected { reason, detail: String::new() }
             }
-            _ => PaymentStatus::Pending { detail: String::new() },
+            _ => PaymentStatus::Pending { reason: None, detail: String::new() },
         };
         Self {
             statuses: vec![transaction_status; original.transactions.len()],
@@ -108,8 +125,13 @@ impl StatusReport {
             EntryBody::Batch { result: BatchResult::Executed(outcomes), .. }
                 if outcomes.len() == original.transactions.len() =>
             {
-                let convert_outcome =
-                    |(index, &outcome)| PaymentStatus::from_outcome(outcome, position, index, entry.time_ms);
+                let convert_outcome = |(index, &outcome)| {
+                    PaymentStatus::from_status(
+                        TransferStatus { outcome, position, time_ms: entry.time_ms },
+                        position,
+                        index,
+                    )
+                };
                 let statuses = outcomes.iter().enumerate().map(convert_outcome).collect();
                 return Self { original, group_status: None, statuses };
             }
@@ -124,6 +146,17 @@ impl StatusReport {
         Self::from_group_status(original, PaymentStatus::Rejected { reason, detail: detail.into() })
     }
 
+    /// Like [`Self::from_entry`], with the final statuses of the transfers that have waited.
+    pub fn from_status(original: OriginalMessage, BatchStatus { receipt, resolved }: &BatchStatus) -> Self {
+        let mut report = Self::from_entry(original, receipt.position, &receipt.entry);
+        for (&index, &status) in resolved.iter().filter(|_| report.group_status.is_none()) {
+            if let Some(reported) = report.statuses.get_mut(usize::from(index)) {
+                *reported = PaymentStatus::from_status(status, receipt.position, index.into());
+            }
+        }
+        report
+    }
+
     /// For a file that was refused before anything was signed.
     pub fn from_rejection(rejection: &Rejection) -> Self {
         let original = rejection.original.as_deref().cloned();
@@ -135,13 +168,14 @@ impl StatusReport {
 
     /// For every signed batch without a receipt: after a timeout, in a halt, or refused by a node.
     pub fn from_pending(original: OriginalMessage, detail: impl Into<String>) -> Self {
-        Self::from_group_status(original, PaymentStatus::Pending { detail: detail.into() })
+        Self::from_group_status(original, PaymentStatus::Pending { reason: None, detail: detail.into() })
     }
 
-    /// Returns ACSC, PDNG or RJCT if every transaction has that status, else PART.
+    /// Returns PDNG if any transaction has that status, ACSC or RJCT if every one has, and else PART.
     pub fn get_group_code(&self) -> &'static str {
         let mut codes = self.statuses.iter().map(PaymentStatus::get_iso_code);
         match codes.next() {
+            Some(first) if first == "PDNG" || codes.clone().any(|code| code == "PDNG") => "PDNG",
             Some(first) if codes.all(|code| code == first) => first,
             Some(_) => "PART",
             None => self.group_status.as_ref().map_or("PDNG", PaymentStatus::get_iso_code),
@@ -180,9 +214,12 @@ fn write_transaction(xml: &mut XmlWriter, transaction: &OriginalTransaction, sta
     xml.write_uetr("OrgnlUETR", transaction.returned_uetr.or(transaction.uetr));
     xml.write_text("TxSts", status.get_iso_code());
     write_status_details(xml, status);
-    if let &PaymentStatus::Settled { position, transfer_index, time_ms } = status {
+    if let &PaymentStatus::Settled { position, batch_position, transfer_index, time_ms } = status {
         xml.write_text("FctvIntrBkSttlmDt/DtTm", &format_time(time_ms));
-        xml.write_text("ClrSysRef", &format_transfer_reference(position, transfer_index));
+        xml.write_text(
+            "ClrSysRef",
+            &format_transfer_reference(batch_position.unwrap_or(position), transfer_index),
+        );
     }
     // The schema has no form for an amount of over 18 digits or 5 decimals.
     if let Some(TransferTerms { currency, amount, exponent: Some(exponent), .. }) = transaction.terms
@@ -197,7 +234,7 @@ fn write_transaction(xml: &mut XmlWriter, transaction: &OriginalTransaction, sta
 
 fn write_status_details(xml: &mut XmlWriter, status: &PaymentStatus) {
     let (code, detail) = match status {
-        PaymentStatus::Pending { detail } if !detail.is_empty() => ("", detail.as_str()),
+        PaymentStatus::Pending { detail, .. } if !detail.is_empty() => ("", detail.as_str()),
         // NARR is only valid with a narrative.
         PaymentStatus::Rejected { reason: Reason::Other | Reason::Undeliverable, detail }
             if detail.is_empty() =>

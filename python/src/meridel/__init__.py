@@ -18,15 +18,19 @@ from .formats import (
     Genesis,
     KeyRole,
     Outcome,
+    Priority,
+    QueuedTransfer,
     Receipt,
     ReceiptFile,
     SignedBatch,
+    TradeTerms,
     Transfer,
 )
 from .history import AccountStatement, FeedPage, History, LookupPage, TransferMatch
 from .movements import FundingSource, Movement, TransferSource
 from .proofs import verify_receipt_file
 from .signatures import read_payment_key, read_secret_key
+from .transfer_queue import BatchStatus, TransferQueue, TransferStatus
 from .transport import Node
 from .validation import read_genesis
 
@@ -36,6 +40,7 @@ __all__ = [
     "Batch",
     "BatchCancelledError",
     "BatchReceipt",
+    "BatchStatus",
     "Client",
     "Conflict",
     "Executed",
@@ -53,13 +58,18 @@ __all__ = [
     "Node",
     "NodeError",
     "Outcome",
+    "Priority",
+    "QueuedTransfer",
     "Receipt",
     "ReceiptFile",
     "SignedBatch",
     "Status",
+    "TradeTerms",
     "Transfer",
     "TransferMatch",
+    "TransferQueue",
     "TransferSource",
+    "TransferStatus",
     "UnknownResultError",
     "format_json",
     "parse_json",

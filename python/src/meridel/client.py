@@ -47,11 +47,14 @@ from .formats import (
     KeyRole,
     MemberRecord,
     Outcome,
+    Priority,
     ReadProof,
     ReadQuery,
     Receipt,
     ReceiptFile,
+    ResolutionEntry,
     SignedBatch,
+    TradeTerms,
     Transfer,
     VoterStatus,
 )
@@ -65,13 +68,14 @@ from .proofs import check_proof, decode_receipt, verify_history_page, verify_rea
 from .signatures import PaymentKey, read_payment_key, read_secret_key
 from .stream import ReceiptFrame, Stream
 from .transport import Node, Session, build_pinning_context, identity_lock, is_loopback, load_identity
-from .validation import read_genesis, sign_batch
+from .validation import compute_cancellation_id, read_genesis, sign_batch
 
 T = TypeVar("T")
 
 _UTC_OFFSET_RULES_VERSION = 4
 DEFAULT_TIMEOUT_SECONDS = 30.0
 DEFAULT_VALIDITY_MS = 3_600_000
+_CANCELLATION_VALIDITY_MS = 300_000
 _HISTORY_PAGE_LIMIT = 1000
 # A full page of 256 KiB has more transfers than this.
 _MIN_FULL_PAGE_TRANSFER_COUNT = 500
@@ -85,7 +89,7 @@ _node_offset = contextvars.ContextVar("node_offset", default=0)
 
 @dataclass(frozen=True)
 class BatchReceipt:
-    """The final, verified result of a batch."""
+    """The verified entry of a batch."""
 
     batch: Batch
     result: BatchResult
@@ -97,7 +101,10 @@ class BatchReceipt:
 
     @property
     def outcomes(self) -> tuple[Outcome, ...]:
-        """One for each transfer. Raises InvalidDataError after a conflict or an expiry, which have none."""
+        """One for each transfer. Raises InvalidDataError after a conflict or an expiry, which have none.
+
+        QUEUED is not final: `TransferQueue.wait_for_outcomes` returns the newest ones.
+        """
         if isinstance(self.result, Executed):
             return self.result.outcomes
         raise InvalidDataError(
@@ -409,15 +416,19 @@ class Client:
         predecessor: str | None = None,
         not_before_ms: int | None = None,
         deliver: bytes | None = None,
+        queue: Priority | None = None,
+        trade: TradeTerms | None = None,
     ) -> SignedBatch:
-        """A retry must repeat every argument up to `atomic`. The default expiry is in an hour.
+        """A retry must repeat every argument up to `atomic`, and `trade`. The default expiry is in an hour.
 
         The ledger orders the batch only after this bank's batch with the id `predecessor`, and only from
         the ledger time `not_before_ms` on. `deliver` is a file of up to 64 KiB that only the batch's one
         creditor can read. Only with it does this call ask the nodes, for that bank's current access key.
+
+        With `queue`, a transfer that lacks funds waits with that priority until the batch expires. With
+        `trade`, the one transfer settles only together with its creditor's mirrored leg.
         """
-        if self._payment_key is None:
-            raise InvalidDataError("invalid_key", "the client has no payment_key")
+        payment_key = self._get_payment_key()
         if expires_at_ms is None:
             expires_at_ms = time.time_ns() // 1_000_000 + DEFAULT_VALIDITY_MS
         chain_id = self.epoch_chain.get_newest().chain_id
@@ -426,10 +437,27 @@ class Client:
             predecessor=predecessor,
             not_before_ms=not_before_ms,
             utc_offset_minutes=self._find_utc_offset_minutes(date, expires_at_ms, not_before_ms),
+            queue=queue,
+            trade=trade,
         )
         if deliver is not None:
             batch = replace(batch, message=seal_message(batch, deliver, self.get_members()))
-        return sign_batch(batch, self._payment_key)
+        return sign_batch(batch, payment_key)
+
+    def sign_queue_cancellation(self, position: int, ledger_time_ms: int) -> SignedBatch:
+        """Returns the batch that cancels the waiting transfers of this bank's batch at `position`."""
+        date = datetime.date(1970, 1, 1) + datetime.timedelta(milliseconds=ledger_time_ms)
+        chain_id, expires_at_ms = (
+            self.epoch_chain.get_newest().chain_id,
+            ledger_time_ms + _CANCELLATION_VALIDITY_MS,
+        )
+        batch = Batch(1, chain_id, self.bank, "", date, False, (), expires_at_ms, cancelled_position=position)
+        return sign_batch(replace(batch, batch_id=compute_cancellation_id(batch)), self._get_payment_key())
+
+    def _get_payment_key(self) -> PaymentKey:
+        if self._payment_key is None:
+            raise InvalidDataError("invalid_key", "the client has no payment_key")
+        return self._payment_key
 
     def _find_utc_offset_minutes(
         self, date: datetime.date, expires_at_ms: int, not_before_ms: int | None
@@ -624,19 +652,24 @@ class Client:
         """Adds the epoch links that offline verification needs. Save the result with format_json."""
         return ReceiptFile(1, receipt, self.epoch_chain.get_links(receipt.certificate.header.epoch))
 
-    def read_state(self, bank: str | None = None, *, include_members: bool = False) -> ReadProof:
+    def read_state(
+        self, bank: str | None = None, *, include_members: bool = False, include_queue: bool = False
+    ) -> ReadProof:
         """Returns a state that reflects every batch committed before this call."""
-        proof = self._read_state(bank, include_members, self.timeout)
+        proof = self._read_state(bank, include_members, self.timeout, include_queue)
         self._refresh_members_if_stale()
         return proof
 
-    def _read_state(self, bank: str | None, include_members: bool, timeout: float) -> ReadProof:
+    def _read_state(
+        self, bank: str | None, include_members: bool, timeout: float, include_queue: bool = False
+    ) -> ReadProof:
         oldest_epoch = self.epoch_chain.get_newest().epoch
         encode(BankId | None, bank)
 
         def read_from_node(session: Session) -> ReadProof:
-            query = ReadQuery(secrets.token_bytes(16), bank, include_members)
+            query = ReadQuery(secrets.token_bytes(16), bank, include_members, include_queue)
             path = f"/v1/read?nonce={query.nonce.hex()}&include_members={str(include_members).lower()}"
+            path += "&include_queue=true" if include_queue else ""
             proof = session.fetch_value(ReadProof, path + (f"&bank={bank}" if bank else ""))
             header = proof.certificate.header
             # The keys of a closed epoch may have leaked since.
@@ -735,9 +768,10 @@ class Client:
 def _is_short_page(page: HistoryPage) -> bool:
     ledger = page.certificate.header.ledger
     is_end_of_epoch = ledger.next_membership and page.frontier.size + len(page.entries) == ledger.size
-    bodies = (entry.body for entry in page.entries)
+    bodies = [entry.body for entry in page.entries]
     batches = [body.batch.batch for body in bodies if isinstance(body, BatchEntry)]
     count = sum(len(batch.transfers) for batch in batches)
+    count += sum(len(body.transfers) for body in bodies if isinstance(body, ResolutionEntry))
     count += sum(
         1 + len(batch.withdrawal.message) // _MAX_TRANSFER_BYTES for batch in batches if batch.withdrawal
     )

@@ -48,7 +48,10 @@ class FlaggedOptions:
 
 
 class PrefixedDefault:
-    """Marks a struct that omits its last field if that has its default, and else starts with 0 and it."""
+    """Marks a struct that starts with its optional fields, last first, and omits those with their default.
+
+    Each follows its index among the optional fields.
+    """
 
 
 class _TupleCodec(Codec):
@@ -80,6 +83,7 @@ class _StructCodec(Codec):
         self.struct = struct
         self.fields = {field.name: build_codec(hints[field.name]) for field in fields}
         self.required_names = {field.name for field in fields if field.default is dataclasses.MISSING}
+        self.has_keyword_field = any(field.kw_only for field in fields)
 
     def _locate_error(self, name: str, error: InvalidDataError) -> InvalidDataError:
         return InvalidDataError(error.code, f"{self.struct.__name__}.{name}: {error}")
@@ -98,6 +102,8 @@ class _StructCodec(Codec):
         return parts
 
     def decode(self, reader: Reader) -> Any:
+        if self.has_keyword_field:
+            return self.struct(**{name: codec.decode(reader) for name, codec in self.fields.items()})
         return self.struct(*(codec.decode(reader) for codec in self.fields.values()))
 
     def to_json(self, value: Any) -> Any:
@@ -154,26 +160,39 @@ class _FlaggedStructCodec(_StructCodec):
 class _PrefixedStructCodec(_StructCodec):
     def __init__(self, struct: Any) -> None:
         super().__init__(struct)
-        self.last = dataclasses.fields(struct)[-1]
+        optional = [field for field in dataclasses.fields(struct) if field.name not in self.required_names]
+        # The marker shows that a value is present, so an option needs no tag.
+        self.prefixes = [
+            (bytes([index]), field, getattr(self.fields[field.name], "inner", self.fields[field.name]))
+            for index, field in reversed(list(enumerate(optional)))
+        ]
 
     def to_json(self, value: Any) -> Any:
         result = super().to_json(value)
-        if getattr(value, self.last.name) == self.last.default:
-            del result[self.last.name]
+        for _, field, _ in self.prefixes:
+            if getattr(value, field.name) == field.default:
+                del result[field.name]
         return result
 
     def encode(self, value: Any) -> bytes:
-        encoded, element = super().encode(value), getattr(value, self.last.name)
-        suffix = self.fields[self.last.name].encode(element)
-        return (b"" if element == self.last.default else b"\0" + suffix) + encoded.removesuffix(suffix)
+        required = self._encode_fields(value)[: len(self.required_names)]
+        prefixes = [
+            marker + codec.encode(element)
+            for marker, field, codec in self.prefixes
+            if (element := getattr(value, field.name)) != field.default
+        ]
+        return b"".join(prefixes + required)
 
     def decode(self, reader: Reader) -> Any:
-        *codecs, last_codec = self.fields.values()
-        element = self.last.default
-        if reader.skip_prefix(b"\0"):
-            element = last_codec.decode(reader)
-            check_format(element != self.last.default, f"the default of {self.last.name} must be left out")
-        return self.struct(*(codec.decode(reader) for codec in codecs), element)
+        optional = {}
+        for marker, field, codec in self.prefixes:
+            if reader.skip_prefix(marker):
+                optional[field.name] = element = codec.decode(reader)
+                check_format(element != field.default, f"the default of {field.name} must be left out")
+        required = (
+            codec.decode(reader) for name, codec in self.fields.items() if name in self.required_names
+        )
+        return self.struct(*required, **optional)
 
 
 class _NameCodec(Codec):

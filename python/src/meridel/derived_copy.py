@@ -33,7 +33,7 @@ def is_copy_with_derived_uetrs(entry: Entry, batch: Batch) -> bool:
 
     first = entry.body.batch.batch
     shapes = {
-        (other.debtor, other.batch_id, other.date, other.atomic, len(other.transfers))
+        (other.debtor, other.batch_id, other.date, other.atomic, other.trade, len(other.transfers))
         for other in (first, batch)
     }
     return len(shapes) == 1 and all(map(is_copy, first.transfers, batch.transfers))

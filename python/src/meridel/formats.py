@@ -1,6 +1,6 @@
 """The types of docs/formats.md. The order of fields and of variants defines the binary form."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from enum import StrEnum
 
 from .codec import (
@@ -246,9 +246,23 @@ class Cancellation:
     batches: tuple[CancelledBatch, ...]
 
 
+class Priority(StrEnum):
+    NORMAL = "normal"
+    URGENT = "urgent"
+
+
+@dataclass(frozen=True)
+class TradeTerms:
+    """What the debtor of a leg must receive from its creditor at the same position, in minor units."""
+
+    trade_id: str
+    receive_currency: Currency
+    receive_amount: U64
+
+
 @dataclass(frozen=True)
 class Batch(FlaggedOptions):
-    """The fields from `expires_at_ms` on are conditions: signed, but not content."""
+    """The fields from `expires_at_ms` on, except `trade`, are conditions: signed, but not content."""
 
     version: U8
     chain_id: Hash
@@ -269,6 +283,9 @@ class Batch(FlaggedOptions):
     utc_offset_minutes: I16 | None = None
     message: ByteString | None = None
     signer: BatchSigner | None = None
+    queue: Priority | None = None
+    trade: TradeTerms | None = None
+    cancelled_position: U64 | None = None
 
     def find_message(self, bank: str) -> bytes | None:
         """Returns the encrypted message if `bank` is its recipient, the creditor of the first transfer."""
@@ -281,7 +298,10 @@ class Batch(FlaggedOptions):
 
     def compute_content_hash(self) -> bytes:
         """Covers every field except the conditions. Equal hashes mean a retry."""
-        return compute_digest("meridel/batch-content/1", self._split_encoding()[0])
+        content_hash = compute_digest("meridel/batch-content/1", self._split_encoding()[0])
+        if self.trade is None:
+            return content_hash
+        return compute_digest("meridel/trade-content/1", content_hash, encode(TradeTerms, self.trade))
 
     def compute_digest(self) -> bytes:
         return compute_digest("meridel/batch/1", self.compute_content_hash(), self._split_encoding()[1])
@@ -596,6 +616,33 @@ class Outcome(StrEnum):
     REPEATED_UETR = "repeated_uetr"
     DEBTOR_FROZEN = "debtor_frozen"
     MEMBER_SUSPENDED = "member_suspended"
+    #: The only outcome that is not final.
+    QUEUED = "queued"
+    QUEUE_FULL = "queue_full"
+    WAITING_UETR = "waiting_uetr"
+    CANCELLED = "cancelled"
+    EXPIRED = "expired"
+
+
+@dataclass(frozen=True)
+class QueuedTransfer:
+    """`outcome` is final in a resolution. In a queue it is QUEUED, or that of the next resolution."""
+
+    debtor: BankId
+    batch_id: str
+    date: Date
+    utc_offset_minutes: I16 | None = field(default=None, kw_only=True)
+    batch_position: U64
+    transfer_index: U16
+    has_message: bool
+    transfer: Transfer
+    priority: Priority
+    expires_at_ms: U64
+    trade: TradeTerms | None = field(default=None, kw_only=True)
+    outcome: Outcome
+
+    def compute_hash(self) -> bytes:
+        return compute_digest("meridel/queued-transfer/1", encode(QueuedTransfer, self))
 
 
 class BatchResult(Variant):
@@ -637,6 +684,13 @@ class ProofEntry(EntryBody, tag="proof"):
 class MotionEntry(EntryBody, tag="motion"):
     motion: SignedMotion
     decision: Decision
+
+
+@dataclass(frozen=True)
+class ResolutionEntry(EntryBody, tag="resolution"):
+    """Ends waiting transfers. Those that settle do so together."""
+
+    transfers: tuple[QueuedTransfer, ...]
 
 
 @dataclass(frozen=True)
@@ -693,6 +747,7 @@ class BankAccounts(PrefixedDefault):
     bank: BankId
     accounts: tuple[Account, ...]
     controls: Controls = Controls()
+    queue_hash: Hash | None = None
 
 
 class MemberStatus(Variant):
@@ -744,6 +799,7 @@ class ReadQuery:
     nonce: Nonce
     bank: BankId | None = None
     include_members: bool = False
+    include_queue: bool = False
 
 
 @dataclass(frozen=True)
@@ -756,3 +812,4 @@ class ReadProof:
     state: StateSummary
     accounts: tuple[BankAccounts, LeafPath] | None = None
     members: tuple[MemberRecord, ...] | None = None
+    queue: tuple[QueuedTransfer, ...] | None = None

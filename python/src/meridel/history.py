@@ -18,9 +18,9 @@ from . import merkle
 from .client import Client, skip_nodes
 from .codec import decode, report_malformed
 from .errors import InvalidDataError, require
-from .formats import BatchEntry, BatchResult, Entry, Executed, Outcome, Transfer
+from .formats import BatchResult, Entry, Outcome, Transfer
 from .index_files import POSITION_BYTES, DamagedSegmentError, IndexSnapshot, encode_position, open_snapshot
-from .movements import Movement, list_movements
+from .movements import Movement, list_movements, list_transfers
 from .primitives import I64
 
 T = TypeVar("T")
@@ -51,7 +51,9 @@ class TransferMatch:
     transfer_index: int
     transfer: Transfer
     outcome: Outcome | BatchResult
-    has_message: bool = False
+    has_message: bool
+    #: Differs from `position` for the final outcome of a queued transfer, which a resolution states.
+    batch_position: int
 
 
 @dataclass(frozen=True)
@@ -218,27 +220,23 @@ class History:
         prefix = keys[0][0] + hashlib.sha256(keys[0][1]).digest()[:_KEY_HASH_BYTES]
 
         def list_matches(position: int, entry: Entry) -> Iterator[TransferMatch]:
-            if isinstance(body := entry.body, BatchEntry):
-                batch = body.batch.batch
-                for index, transfer in enumerate(batch.transfers):
-                    if (
-                        uetr in (None, transfer.uetr)
-                        and reference in (None, transfer.reference)
-                        and batch_id in (None, batch.batch_id)
-                    ):
-                        outcome = (
-                            body.result.outcomes[index] if isinstance(body.result, Executed) else body.result
-                        )
-                        yield TransferMatch(
-                            position,
-                            entry.time_ms,
-                            batch.debtor,
-                            batch.batch_id,
-                            index,
-                            transfer,
-                            outcome,
-                            batch.find_message(transfer.creditor) is not None,
-                        )
+            for record in list_transfers(position, entry):
+                if (
+                    uetr in (None, record.transfer.uetr)
+                    and reference in (None, record.transfer.reference)
+                    and batch_id in (None, record.batch_id)
+                ):
+                    yield TransferMatch(
+                        position,
+                        entry.time_ms,
+                        record.debtor,
+                        record.batch_id,
+                        record.transfer_index,
+                        record.transfer,
+                        record.outcome,
+                        record.has_message,
+                        record.batch_position,
+                    )
 
         def read_page(view: _View) -> LookupPage:
             view.check_cursor(cursor)

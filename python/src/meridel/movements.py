@@ -3,9 +3,21 @@
 import datetime
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from .codec import Variant
-from .formats import Applied, BatchEntry, Entry, Executed, Fund, MotionEntry, Outcome
+from .formats import (
+    Applied,
+    BatchEntry,
+    BatchResult,
+    Entry,
+    Executed,
+    Fund,
+    MotionEntry,
+    Outcome,
+    ResolutionEntry,
+    Transfer,
+)
 from .primitives import I64, U64, BankId, Currency, Date, Hash, Uetr
 
 
@@ -54,29 +66,67 @@ def _find_value_date(time_ms: int, utc_offset_minutes: int | None) -> datetime.d
     return datetime.date(1970, 1, 1) + datetime.timedelta(milliseconds=time_ms, minutes=utc_offset_minutes)
 
 
+class TransferRecord(NamedTuple):
+    """A transfer's outcome in one entry. That is the batch's result if the batch was not executed."""
+
+    debtor: str
+    batch_id: str
+    date: datetime.date
+    utc_offset_minutes: int | None
+    batch_position: int
+    transfer_index: int
+    has_message: bool
+    transfer: Transfer
+    outcome: Outcome | BatchResult
+
+
+def list_transfers(position: int, entry: Entry) -> Iterator[TransferRecord]:
+    """Yields the transfers of the batch or the resolution at `position`."""
+    body = entry.body
+    if isinstance(body, BatchEntry):
+        batch, result = body.batch.batch, body.result
+        for index, transfer in enumerate(batch.transfers):
+            yield TransferRecord(
+                *(batch.debtor, batch.batch_id, batch.date, batch.utc_offset_minutes, position, index),
+                batch.find_message(transfer.creditor) is not None,
+                transfer,
+                result.outcomes[index] if isinstance(result, Executed) else result,
+            )
+    elif isinstance(body, ResolutionEntry):
+        for queued in body.transfers:
+            yield TransferRecord(*(getattr(queued, name) for name in TransferRecord._fields))
+
+
+def _list_transfer_movements(bank: str, position: int, entry: Entry) -> Iterator[Movement]:
+    for record in list_transfers(position, entry):
+        transfer = record.transfer
+        for party, sign in ((record.debtor, -1), (transfer.creditor, 1)):
+            if party == bank and record.outcome == Outcome.SETTLED:
+                source = TransferSource(
+                    record.debtor,
+                    transfer.creditor,
+                    record.batch_id,
+                    record.date,
+                    record.transfer_index,
+                    transfer.reference,
+                    transfer.uetr,
+                    record.batch_position,
+                    record.has_message,
+                )
+                value_date = _find_value_date(entry.time_ms, record.utc_offset_minutes)
+                yield Movement(
+                    position, entry.time_ms, transfer.currency, sign * transfer.amount, value_date, source
+                )
+
+
 def list_movements(bank: str, position: int, entry: Entry) -> Iterator[Movement]:
     """Yields what `entry` did to the balances of `bank`. A transfer to itself is a debit and a credit."""
-    body = entry.body
-    if isinstance(body, BatchEntry) and isinstance(body.result, Executed):
-        batch = body.batch.batch
-        value_date = _find_value_date(entry.time_ms, batch.utc_offset_minutes)
-        for index, (transfer, outcome) in enumerate(zip(batch.transfers, body.result.outcomes, strict=True)):
-            for party, sign in ((batch.debtor, -1), (transfer.creditor, 1)):
-                if party == bank and outcome == Outcome.SETTLED:
-                    source = TransferSource(
-                        batch.debtor,
-                        transfer.creditor,
-                        batch.batch_id,
-                        batch.date,
-                        index,
-                        transfer.reference,
-                        transfer.uetr,
-                        position,
-                        batch.find_message(transfer.creditor) is not None,
-                    )
-                    yield Movement(
-                        position, entry.time_ms, transfer.currency, sign * transfer.amount, value_date, source
-                    )
+    body, movements = entry.body, _list_transfer_movements(bank, position, entry)
+    if isinstance(body, BatchEntry):
+        yield from movements
+    elif isinstance(body, ResolutionEntry):
+        # Its transfers settle together, so no running balance may pass the credit limit.
+        yield from sorted(movements, key=lambda movement: movement.amount < 0)
     elif isinstance(body, MotionEntry) and isinstance(body.decision, Applied):
         motion = body.motion.motion
         if isinstance(action := motion.action, Fund) and action.bank == bank:

@@ -134,3 +134,9 @@ def verify_read(proof: ReadProof, query: ReadQuery, membership: Membership) -> N
     if proof.members is not None:
         members_hash = compute_digest("meridel/members/1", encode(tuple[MemberRecord, ...], proof.members))
         check_proof(members_hash == state.members_hash, "the members are not the certified ones")
+    has_queue = query.include_queue and proof.accounts is not None
+    check_proof((proof.queue is not None) == has_queue, "queue does not match include_queue")
+    if proof.queue is not None and proof.accounts is not None:
+        hashes = tuple(queued.compute_hash() for queued in proof.queue)
+        queue_hash = compute_digest("meridel/queue/1", encode(tuple[Hash, ...], hashes)) if hashes else None
+        check_proof(queue_hash == proof.accounts[0].queue_hash, "the queue is not the certified one")

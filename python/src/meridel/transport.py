@@ -29,8 +29,9 @@ T = TypeVar("T")
 
 # The largest answer is a page of 256 KiB and one entry of 10,000 transfers: as JSON, under 13 MiB and
 # 300,000 values. The limits bound the time and the memory that a lying node can cost.
-MAX_RESPONSE_BYTES = 16 << 20
-MAX_RESPONSE_VALUE_COUNT = 320_000
+# The largest resolution has 344,000 values, and 24 MB if each character of its texts needs an escape.
+MAX_RESPONSE_BYTES = 28 << 20
+MAX_RESPONSE_VALUE_COUNT = 400_000
 _MAX_REFUSAL_BYTES = 64 << 10
 _READ_BYTES = 64 << 10
 # For TCP and TLS at one address of a name that has further ones.

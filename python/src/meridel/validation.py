@@ -19,7 +19,7 @@ from .formats import (
     ProvenVotingKey,
     SignedBatch,
 )
-from .primitives import MAX_VOTER_COUNT, U64, BankId, Date, add_length
+from .primitives import MAX_VOTER_COUNT, U64, BankId, ByteString, Date, add_length
 from .signatures import PaymentKey, is_strong_key, verify_vote
 
 RULES_VERSION = 4
@@ -31,6 +31,7 @@ MAX_WITHDRAWAL_BYTES = 256 << 10
 MAX_MESSAGE_BYTES = 66_000
 MAX_CANCELLED_BATCH_COUNT = 64
 MAX_CANCELLATION_DAYS = 400
+MAX_TRADE_ID_CHARACTERS = 35
 
 
 def is_distinct(values: Sequence[Hashable]) -> bool:
@@ -134,17 +135,39 @@ def _validate_cancellation(batch: Batch, cancellation: Cancellation) -> None:
         require(cancelled.first_date <= cancelled.last_date and is_in_range, "malformed", message)
 
 
-def _find_cancellation_id(batch: Batch) -> str | None:
-    """Returns the derived id of a batch with both a cancellation and a withdrawal."""
-    if batch.cancellation is None or (withdrawal := batch.withdrawal) is None:
-        return None
-    digest = compute_digest(
-        "meridel/cancellation-id/1",
-        encode(Date, batch.date) + encode(U64, batch.expires_at_ms),
-        b"\1" + encode(Cancellation, batch.cancellation),
-        b"\1" + encode(U64, withdrawal.min_ledger_size) + add_length(withdrawal.message),
+def compute_cancellation_id(batch: Batch) -> str:
+    """Returns the derived id of a batch with a `cancellation` or a `cancelled_position`."""
+    withdrawal = batch.withdrawal and (batch.withdrawal.min_ledger_size, batch.withdrawal.message)
+    fields = encode(
+        tuple[Date, U64, Cancellation | None, tuple[U64, ByteString] | None],
+        (batch.date, batch.expires_at_ms, batch.cancellation, withdrawal),
     )
+    if batch.cancelled_position is None:
+        digest = compute_digest("meridel/cancellation-id/1", fields)
+    else:
+        digest = compute_digest(
+            "meridel/queue-cancellation-id/1", fields, encode(U64, batch.cancelled_position)
+        )
     return f"C/{digest.hex()}"[:MAX_BATCH_ID_CHARACTERS]
+
+
+def _validate_queueing(batch: Batch) -> None:
+    can_wait = batch.queue is not None or batch.trade is not None
+    require(not (batch.atomic and can_wait), "malformed", "an atomic batch can have no queue and no trade")
+    has_delegation = batch.withdrawal is not None and batch.withdrawal.delegation is not None
+    message = "a batch with cancelled_position needs the payment key, and can have no delegation"
+    require(batch.cancelled_position is None or not has_delegation, "malformed", message)
+    if (trade := batch.trade) is None:
+        return
+    message = f"trade_id must have 1 to {MAX_TRADE_ID_CHARACTERS} printable ASCII characters"
+    require(re.fullmatch(f"[ -~]{{1,{MAX_TRADE_ID_CHARACTERS}}}", trade.trade_id), "malformed", message)
+    is_leg = len(batch.transfers) == 1 and all(
+        leg.creditor != batch.debtor and leg.currency != trade.receive_currency for leg in batch.transfers
+    )
+    message = f"a leg is one transfer to another bank, in another currency than {trade.receive_currency}"
+    require(is_leg, "malformed", message)
+    message = f"receive_amount is {trade.receive_amount}, expected 1 to {MAX_AMOUNT} minor units"
+    require(1 <= trade.receive_amount <= MAX_AMOUNT, "invalid_amount", message)
 
 
 def validate_batch(batch: Batch) -> None:
@@ -156,7 +179,7 @@ def validate_batch(batch: Batch) -> None:
     if batch.predecessor is not None:
         is_valid = _is_valid_batch_id(batch.predecessor) and batch.predecessor != batch.batch_id
         require(is_valid, "invalid_batch_id", "predecessor must be the batch_id of another batch")
-    if batch.withdrawal is None and batch.cancellation is None:
+    if batch.withdrawal is None and batch.cancellation is None and batch.cancelled_position is None:
         require(batch.transfers, "empty_batch", "the batch has no transfer")
     else:
         message = "a batch with a withdrawal or a cancellation has no transfers"
@@ -173,7 +196,9 @@ def validate_batch(batch: Batch) -> None:
         if delegation := batch.withdrawal.delegation:
             require(batch.date <= delegation.last_date, "malformed", "date exceeds delegation.last_date")
             message = "a batch with a delegation has no chain_link, and a W/ id or that of its cancellation"
-            has_valid_id = batch.batch_id.startswith("W/") or batch.batch_id == _find_cancellation_id(batch)
+            has_valid_id = batch.batch_id.startswith("W/") or (
+                batch.cancellation is not None and batch.batch_id == compute_cancellation_id(batch)
+            )
             require(has_valid_id and batch.chain_link is None, "malformed", message)
     message = f"the batch has {len(batch.transfers)} transfers; the limit is {MAX_TRANSFER_COUNT}"
     require(len(batch.transfers) <= MAX_TRANSFER_COUNT, "too_many_transfers", message)
@@ -181,6 +206,7 @@ def validate_batch(batch: Batch) -> None:
         digest_count, transfer_count = len(batch.transaction_ids.digests), len(batch.transfers)
         message = f"transaction_ids has {digest_count} digests, expected {transfer_count}"
         require(digest_count == transfer_count, "malformed", message)
+    _validate_queueing(batch)
     for index, transfer in enumerate(batch.transfers):
         if not 1 <= transfer.amount <= MAX_AMOUNT:
             message = (

@@ -100,13 +100,16 @@ pub async fn run_audit(arguments: ClientArguments, output: &Output) -> Result<()
     output.print_result(&report, || {
         format!(
             "valid: {} entries replay to the certified history root {} and state\n\
-             batches: {}, transfers: {}, messages: {}, settled returns: {}, proofs: {}, motions: {}, epoch: {}\nmoney is conserved: {}",
+             batches: {}, transfers: {}, messages: {}, settled returns: {}, queued transfers: {}, resolutions: {}, \
+             proofs: {}, motions: {}, epoch: {}\nmoney is conserved: {}",
             read.ledger.size,
             read.ledger.history_root,
             counts.batch_count,
             counts.transfer_count,
             counts.message_count,
             counts.return_count,
+            counts.queued_transfer_count,
+            counts.resolution_count,
             counts.proof_count,
             counts.motion_count,
             read.membership.get_epoch(),

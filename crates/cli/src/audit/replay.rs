@@ -18,6 +18,8 @@ pub struct EntryCounts {
     pub transfer_count: u64,
     pub message_count: u64,
     pub return_count: u64,
+    pub queued_transfer_count: u64,
+    pub resolution_count: u64,
     pub proof_count: u64,
     pub motion_count: u64,
 }
@@ -140,17 +142,17 @@ impl Replay {
     }
 
     fn count_entry(&mut self, entry: &Entry) {
+        let returns =
+            entry.list_settled_transfers(0).filter_map(|settled| settled.transfer.find_returned_uetr());
+        self.counts.return_count += returns.count() as u64;
         match &entry.body {
             EntryBody::Batch { batch, .. } => {
                 self.counts.batch_count += 1;
-                let returns = entry
-                    .list_settled_transfers(0)
-                    .filter_map(|settled| settled.transfer.find_returned_uetr());
-                self.counts.return_count += returns.count() as u64;
+                self.counts.queued_transfer_count += entry.count_queued_transfers() as u64;
                 self.counts.message_count += u64::from(batch.message.is_some());
                 self.counts.transfer_count += batch.transfers.len() as u64;
             }
-            EntryBody::Resolution { .. } => {}
+            EntryBody::Resolution { .. } => self.counts.resolution_count += 1,
             EntryBody::Proof { .. } => self.counts.proof_count += 1,
             EntryBody::Motion { motion, decision } => {
                 self.counts.motion_count += 1;

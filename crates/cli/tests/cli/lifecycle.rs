@@ -54,7 +54,12 @@ fn devnet_stops_on_a_signal_and_reopens_with_its_history() {
 #[test]
 fn demo_excludes_a_voter_and_leaves_receipts_that_verify() {
     let workspace = Workspace::new();
-    let report = workspace.run_json("demo --voters 5 --output-directory out");
+    let output = workspace.run_command("demo --voters 5 --output-directory out --json");
+    let progress = String::from_utf8(output.stderr).unwrap();
+    for expected in ["resolution of the queues: 3 of 3 transfers settled", ": debtor_frozen"] {
+        assert!(output.status.success() && progress.contains(expected), "{progress}");
+    }
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(
         (report["status"]["epoch"].as_u64(), report["status"]["voter_count"].as_u64()),
         (Some(1), Some(4))

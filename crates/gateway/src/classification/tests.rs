@@ -8,7 +8,7 @@ use crate::message::Payment;
 
 const TODAY: Date = Date(20_000);
 const TOMORROW: Date = Date(20_001);
-const SETTLED: Status = Status::Ordered { position: 7, rejected_count: 0 };
+const SETTLED: Status = Status::from_settlement(7);
 const PENDING: Status = Status::Open { sequence: Some(0), is_held: false };
 const HELD: Status = Status::Open { sequence: Some(0), is_held: true };
 

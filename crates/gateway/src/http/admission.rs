@@ -139,7 +139,7 @@ pub(super) async fn admit_message(
             AdmissionStep::Ordered { payment, position } => {
                 let receipt =
                     gateway.client.get_committed_receipt(position).await.map_err(convert_client_error)?;
-                return Ok(Ok(TrackedPayment::from_result(payment, PaymentResult::Ordered(receipt))));
+                return Ok(Ok(TrackedPayment::from_result(payment, PaymentResult::Ordered(receipt.into()))));
             }
             AdmissionStep::OverLimit(cause) => return Ok(Err(cause)),
             AdmissionStep::NeedsFirstRead => precondition = Precondition::FirstRead,

@@ -18,6 +18,7 @@ use super::{
     build_refusal,
     payment_list::PaymentSummary,
     payments::{ReportQuery, reject_unknown_batch},
+    queue::cancel_payment,
     report::Report,
 };
 use crate::{
@@ -90,10 +91,10 @@ pub(super) async fn withdraw_payment(
     match (submitter.request_withdrawal(batch_id.clone(), sequence).await?, requested) {
         // In the second case, the payment has ended, and a correction has replaced it.
         (Withdrawal::Withdrawn(stored), _) | (Withdrawal::NotFound, Some(stored)) if is_final => {
-            let (payment, result) = (stored.payment, PaymentResult::Refused(Refusal::from_withdrawal()));
+            let (payment, mut result) = (stored.payment, PaymentResult::Refused(Refusal::from_withdrawal()));
             tracing::info!(token = token.name, batch_id = payment.batch.batch_id, "withdrew a payment");
-            let mut report =
-                Report::from_result(&result, gateway.driver.build_report(&payment, &result).await?);
+            let content = gateway.driver.build_report(&payment, &mut result).await?;
+            let mut report = Report::from_result(&result, content);
             report.http_status = StatusCode::OK;
             Ok(report.to_response(query.format))
         }
@@ -106,10 +107,19 @@ pub(super) async fn withdraw_payment(
             );
             Err(ErrorCode::Unavailable.with(message).into())
         }
-        (Withdrawal::NotFound, None) => Err(reject_unknown_batch(&batch_id).into()),
-        (Withdrawal::TooLate(_), _) => {
-            let message = format!("batch {batch_id:?} cannot be withdrawn: it was signed, or has a result");
-            Ok(build_refusal(StatusCode::CONFLICT, "not_withdrawable", &message))
+        (Withdrawal::NotFound, None) => {
+            let report = cancel_payment(&gateway, &token, &batch_id, None).await?;
+            Ok(report.ok_or_else(|| reject_unknown_batch(&batch_id))?.to_response(query.format))
+        }
+        (Withdrawal::TooLate(stored), _) => {
+            match cancel_payment(&gateway, &token, &batch_id, Some(stored)).await? {
+                Some(report) => Ok(report.to_response(query.format)),
+                None => {
+                    let message =
+                        format!("batch {batch_id:?} cannot be withdrawn: it was signed, or has a result");
+                    Ok(build_refusal(StatusCode::CONFLICT, "not_withdrawable", &message))
+                }
+            }
         }
     }
 }

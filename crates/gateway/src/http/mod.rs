@@ -9,6 +9,7 @@ mod parsing;
 mod payment_list;
 mod payments;
 mod queries;
+mod queue;
 mod report;
 mod stored_requests;
 mod tracking;
@@ -39,6 +40,7 @@ pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/receipts/{position}", get(payments::get_receipt_file_by_position))
         .route("/v1/messages/{position}", get(messages::get_message))
         .route("/v1/held", get(held_payments::list_held_payments))
+        .route("/v1/queue", get(queue::list_queue))
         .route("/v1/backlog", get(get_backlog))
         .route("/v1/status", get(queries::get_status))
         .route("/v1/balances", get(queries::get_balances))
@@ -107,6 +109,7 @@ async fn get_backlog(State(gateway): State<Arc<Gateway>>) -> Json<Value> {
         "pending_transfers": due.transfer_count + held.transfer_count,
         "held_payments": held.payment_count,
         "held_transfers": held.transfer_count,
+        "queued_payments": gateway.queue_watcher.count_waiting_payments(),
     }))
 }
 

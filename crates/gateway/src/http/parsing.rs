@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use meridel_api::web::HttpError;
 use meridel_iso20022::{ParseOptions, Rejection};
-use meridel_types::{Date, Error, ErrorCode};
+use meridel_types::{Currency, Date, Error, ErrorCode, TradeTerms};
 use mime::Mime;
 use serde::Deserialize;
 
@@ -14,6 +14,7 @@ use super::{HttpResult, report::ReportFormat};
 use crate::{
     Gateway,
     message::{Message, Priority, parse_json_message},
+    queueing::QueueOptions,
 };
 
 /// Parsing a shorter body takes less time than handing it to another thread.
@@ -31,9 +32,31 @@ pub(super) struct SubmitQuery {
     pub allow_similar: bool,
     #[serde(default)]
     pub deliver: bool,
-    pub priority: Option<Priority>,
+    priority: Option<Priority>,
+    #[serde(default)]
+    queue: bool,
+    trade_id: Option<String>,
+    receive_currency: Option<Currency>,
+    /// In minor units.
+    receive_amount: Option<u64>,
     pub format: Option<ReportFormat>,
     pub wait_ms: Option<u64>,
+}
+
+impl SubmitQuery {
+    pub fn build_queue_options(&self) -> Result<QueueOptions, Error> {
+        let trade = match (self.trade_id.clone(), self.receive_currency, self.receive_amount) {
+            (Some(trade_id), Some(receive_currency), Some(receive_amount)) => {
+                Some(TradeTerms { trade_id, receive_currency, receive_amount })
+            }
+            (None, None, None) => None,
+            _ => {
+                return Err(ErrorCode::Malformed
+                    .with("give all of trade_id, receive_currency and receive_amount, or none"));
+            }
+        };
+        Ok(QueueOptions { can_wait: self.queue, priority: self.priority, trade })
+    }
 }
 
 /// How a body is read.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::HttpResult;
 use crate::{
     Gateway,
-    journal::{PageCursor, PaymentKind, StoredPayment},
+    journal::{OrderedCopy, PageCursor, PaymentKind, StoredPayment},
     message::{Payment, Priority, Totals, sum_amounts},
     result::{PaymentResult, format_status},
 };
@@ -87,10 +87,11 @@ pub(super) async fn list_payments(
         let mut summary = PaymentSummary::new(&payment, result.as_ref());
         // Another client may have paid the batch since its refusal.
         if matches!(result, Some(PaymentResult::Refused(_)))
-            && let Some((position, settled_count)) = gateway.driver.find_paid_position(&payment).await?
+            && let Some(OrderedCopy { position, settled_count, waiting_count }) =
+                gateway.driver.find_paid_position(&payment).await?
         {
             (summary.status, summary.position) =
-                (format_status(settled_count, summary.transfer_count), Some(position));
+                (format_status(settled_count, waiting_count, summary.transfer_count), Some(position));
         }
         summaries.push(summary);
     }

@@ -11,8 +11,9 @@ use axum::{
 use meridel_api::web::LimitedBody;
 use meridel_client::Client;
 use meridel_iso20022::{MAX_FILE_BYTES, Reason, StatusReport};
-use meridel_types::{Error, ErrorCode, Receipt, ReceiptFile};
+use meridel_types::{BatchStatus, Error, ErrorCode, Receipt, ReceiptFile};
 use serde::Deserialize;
+use tokio::time::Instant;
 
 use super::{
     HttpResult,
@@ -23,14 +24,8 @@ use super::{
     tracking::TrackedPayment,
 };
 use crate::{
-    Gateway,
-    copy_budget::Reservation,
-    credentials::Token,
-    driver::PendingCopyError,
-    journal::{PaymentRequest, StoredPayment},
-    message::Delivery,
-    result::PaymentResult,
-    scheduler::Progress,
+    Gateway, copy_budget::Reservation, credentials::Token, driver::PendingCopyError, journal::PaymentRequest,
+    message::Delivery, result::PaymentResult, scheduler::Progress,
 };
 
 const DEFAULT_WAIT_MS: u64 = 30_000;
@@ -55,6 +50,7 @@ pub(super) async fn submit_payment(
     let wait = convert_wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
     let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
     let (body_type, options, default_format) = select_body_type(&gateway, content_type, &query)?;
+    let queue_options = query.build_queue_options()?;
     let request = PaymentRequest { target: uri.to_string(), content_type: content_type.into(), body };
     let is_large = request.body.len() > MAX_INLINE_BODY_BYTES;
     let large_reservation = if is_large { Some(gateway.copies.reserve_unknown().await) } else { None };
@@ -72,7 +68,7 @@ pub(super) async fn submit_payment(
     reservation.shrink_to(transfer_count);
     let ignored_columns = std::mem::take(&mut message.ignored_columns);
     message.payment = message.payment.with_similar_allowed(query.allow_similar);
-    message.payment.priority = query.priority.unwrap_or(message.payment.priority);
+    queue_options.apply_to_message(&mut message);
     message.payment.delivery = query.deliver.then_some(Delivery::StoredRequest);
     let check_return = |original_uetr, transfer| gateway.history.check_return(original_uetr, transfer);
     let screening =
@@ -88,7 +84,9 @@ pub(super) async fn submit_payment(
         }
     };
     drop(request);
+    let deadline = Instant::now() + wait;
     tracked.wait_unless_held(&gateway, &mut reservation, wait).await;
+    tracked.wait_for_resolution(&gateway, &mut reservation, deadline).await;
     let mut report = tracked.build_report(&gateway).await?;
     report.ignored_columns = ignored_columns;
     Ok(report.to_response(format))
@@ -119,7 +117,9 @@ pub(super) async fn get_payment(
     let wait = convert_wait(query.wait_ms)?;
     let mut reservation = gateway.copies.reserve_unknown().await;
     let mut tracked = get_tracked_payment(&gateway, &mut reservation, batch_id).await?;
+    let deadline = Instant::now() + wait;
     tracked.wait_for_progress(&gateway, &mut reservation, wait, Progress::is_finished).await;
+    tracked.wait_for_resolution(&gateway, &mut reservation, deadline).await;
     Ok(tracked.build_report(&gateway).await?.to_response(query.format))
 }
 
@@ -130,7 +130,7 @@ pub(super) async fn get_receipt_file(
     let mut reservation = gateway.copies.reserve_unknown().await;
     let progress =
         get_tracked_payment(&gateway, &mut reservation, batch_id.clone()).await?.progress.borrow().clone();
-    let Progress::Finished(PaymentResult::Ordered(receipt)) = progress else {
+    let Progress::Finished(PaymentResult::Ordered(BatchStatus { receipt, .. })) = progress else {
         return Err(ErrorCode::NotFound.with(format!("batch {batch_id:?} has no receipt")).into());
     };
     build_receipt_file(&gateway.client, receipt).await
@@ -163,13 +163,7 @@ async fn get_tracked_payment(
     batch_id: String,
 ) -> Result<TrackedPayment, Error> {
     let error = reject_unknown_batch(&batch_id);
-    let submitter = Arc::clone(&gateway.submitter);
-    let track = move |stored: StoredPayment| TrackedPayment {
-        payment: Arc::clone(&stored.payment),
-        sequence: Some(stored.sequence),
-        progress: submitter.track_payment(stored, None),
-    };
-    let tracked = gateway.driver.journal.find_payment(batch_id, track).await?.ok_or(error)?;
+    let tracked = TrackedPayment::find(gateway, batch_id).await?.ok_or(error)?;
     reservation.shrink_to(tracked.payment.batch.transfers.len());
     let Progress::Finished(PaymentResult::Refused(refusal)) = tracked.progress.borrow().clone() else {
         return Ok(tracked);
@@ -180,7 +174,7 @@ async fn get_tracked_payment(
     if let Some(receipt) =
         gateway.driver.find_paid_copy(&tracked.payment).await.map_err(convert_driver_error)?
     {
-        return Ok(TrackedPayment::from_result(tracked.payment, PaymentResult::Ordered(receipt)));
+        return Ok(TrackedPayment::from_result(tracked.payment, PaymentResult::Ordered(receipt.into())));
     }
     // Or a correction of it. The other reasons would say that nothing under this id has moved money.
     if !matches!(refusal.reason, Reason::DuplicateTransfer | Reason::DuplicateMessage)

@@ -70,7 +70,8 @@ impl Report {
 
     pub fn from_result(result: &PaymentResult, content: StatusReport) -> Self {
         let http_status = match result {
-            PaymentResult::Ordered(_) => StatusCode::OK,
+            PaymentResult::Ordered(status) if status.is_final() => StatusCode::OK,
+            PaymentResult::Ordered(_) => StatusCode::ACCEPTED,
             PaymentResult::Refused(refusal) => match refusal.reason {
                 Reason::DuplicateMessage
                 | Reason::DuplicateTransfer
@@ -102,7 +103,7 @@ impl Report {
         let StatusReport { original, group_status, statuses } = &self.content;
         let (code, message) = match group_status {
             Some(PaymentStatus::Rejected { reason, detail }) => (Some(*reason), Some(detail.as_str())),
-            Some(PaymentStatus::Pending { detail }) => (None, Some(detail.as_str())),
+            Some(PaymentStatus::Pending { detail, .. }) => (None, Some(detail.as_str())),
             _ => (None, None),
         };
         let transfers = std::iter::zip(&original.transactions, statuses).map(|(transaction, status)| {

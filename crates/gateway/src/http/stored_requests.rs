@@ -61,8 +61,15 @@ async fn verify_payment(gateway: &Gateway, sequence: u64) -> Result<(), Error> {
 async fn parse_request(gateway: &Gateway, request: &PaymentRequest) -> Result<Option<Payment>, Error> {
     let select_options = || {
         let Query(query) = Query::try_from_uri(&request.target.parse().ok()?).ok()?;
-        select_body_type(gateway, &request.content_type, &query).ok()
+        Some((
+            select_body_type(gateway, &request.content_type, &query).ok()?,
+            query.build_queue_options().ok()?,
+        ))
     };
-    let Some((body_type, options, _)) = select_options() else { return Ok(None) };
-    Ok(parse_message(gateway, &request.body, body_type, options).await?.ok().map(|message| message.payment))
+    let Some(((body_type, options, _), queue_options)) = select_options() else { return Ok(None) };
+    let Ok(mut message) = parse_message(gateway, &request.body, body_type, options).await? else {
+        return Ok(None);
+    };
+    queue_options.apply_to_message(&mut message);
+    Ok(Some(message.payment))
 }

@@ -3,11 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use meridel_types::Error;
-use tokio::sync::watch;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
 use super::report::Report;
 use crate::{
-    Gateway, copy_budget::Reservation, message::Payment, result::PaymentResult, scheduler::Progress,
+    Gateway, copy_budget::Reservation, journal::StoredPayment, message::Payment, result::PaymentResult,
+    scheduler::Progress,
 };
 
 /// The wait for the first check of a payment that cannot settle within `wait_ms`. That check may refuse it.
@@ -24,6 +28,17 @@ pub(super) struct TrackedPayment {
 impl TrackedPayment {
     pub fn from_result(payment: Arc<Payment>, result: PaymentResult) -> Self {
         Self { payment, sequence: None, progress: watch::channel(Progress::Finished(result)).1 }
+    }
+
+    /// Returns the journal's payment with `batch_id`.
+    pub async fn find(gateway: &Gateway, batch_id: String) -> Result<Option<Self>, Error> {
+        let submitter = Arc::clone(&gateway.submitter);
+        let track = move |stored: StoredPayment| Self {
+            payment: Arc::clone(&stored.payment),
+            sequence: Some(stored.sequence),
+            progress: submitter.track_payment(stored, None),
+        };
+        gateway.driver.journal.find_payment(batch_id, track).await
     }
 
     pub async fn wait_for_progress(
@@ -76,13 +91,32 @@ impl TrackedPayment {
         .await;
     }
 
+    /// Waits while the payment is ordered and has a waiting transfer.
+    pub async fn wait_for_resolution(
+        &self,
+        gateway: &Gateway,
+        reservation: &mut Reservation<'_>,
+        deadline: Instant,
+    ) {
+        let mut status = match &*self.progress.borrow() {
+            Progress::Finished(PaymentResult::Ordered(status))
+                if !status.is_final() && Instant::now() < deadline =>
+            {
+                status.clone()
+            }
+            _ => return,
+        };
+        let wait = timeout_at(deadline, gateway.queue_watcher.wait_until_final(&mut status));
+        reservation.wait_outside(self.payment.batch.transfers.len(), wait).await;
+    }
+
     pub async fn build_report(&self, gateway: &Gateway) -> Result<Report, Error> {
         let (progress, payment) = (self.progress.borrow().clone(), &self.payment);
         Ok(match progress {
-            Progress::Finished(result) => {
+            Progress::Finished(mut result) => {
                 // The first round shows whether the journal belongs to this ledger.
                 gateway.submitter.wait_for_first_round().await;
-                let report = gateway.driver.build_report(payment, &result).await?;
+                let report = gateway.driver.build_report(payment, &mut result).await?;
                 Report::from_result(&result, report)
             }
             Progress::Pending { reason, .. } => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use meridel_types::{Error, Receipt};
+use meridel_types::{Error, Outcome};
 
 use super::{
     Journal,
@@ -84,12 +84,14 @@ impl Journal {
 impl StoredPayment {
     fn to_known(&self, ledger_time_ms: Option<u64>) -> KnownBatch {
         let Payment { batch, window, .. } = &*self.payment;
-        let status = match self.result.as_ref().and_then(PaymentResult::get_receipt) {
-            Some(Receipt { position, entry, .. }) => Status::Ordered {
-                position: *position,
-                rejected_count: batch.transfers.len().saturating_sub(entry.count_settled_transfers()),
-            },
-            None => Status::Open {
+        let status = match &self.result {
+            Some(PaymentResult::Ordered(status)) => {
+                let [settled_count, waiting_count] =
+                    [Outcome::Settled, Outcome::Queued].map(|outcome| status.count_transfers(outcome));
+                let rejected_count = batch.transfers.len().saturating_sub(settled_count + waiting_count);
+                Status::Ordered { position: status.receipt.position, rejected_count, waiting_count }
+            }
+            _ => Status::Open {
                 sequence: Some(self.sequence),
                 is_held: ledger_time_ms.is_some_and(|time_ms| time_ms < window.get_earliest_ms()),
             },

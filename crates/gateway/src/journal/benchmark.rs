@@ -140,7 +140,7 @@ async fn settle_payment(journal: &Journal, parser: &FileParser, number: u64, tem
         streak: None,
     };
     assert!(matches!(journal.check_payment(attempt).await, Ok(Verdict::Sign { .. })));
-    let result = PaymentResult::Ordered(build_receipt(&payment, number, template));
+    let result = PaymentResult::Ordered(build_receipt(&payment, number, template).into());
     journal.record_result(sequence, payment, result, ledger.time_ms).await.unwrap();
 }
 

@@ -279,15 +279,19 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
         // To the ledger another spelling is another id, and only a settled transfer keeps this copy from paying.
         Classification::Retry(&KnownBatch {
             ref batch_id,
-            status: Status::Ordered { rejected_count, .. },
+            status: Status::Ordered { rejected_count, waiting_count, .. },
             ..
-        }) => !may_settle || *batch_id == message.batch_id || rejected_count < message.transfers.len(),
+        }) => {
+            !may_settle
+                || *batch_id == message.batch_id
+                || rejected_count + waiting_count < message.transfers.len()
+        }
         Classification::Conflict(batch) => {
             matches!(batch.status, Status::Ordered { .. }) && batch.batch_id == message.batch_id
         }
         _ => false,
     };
-    // The first entry has rejected the payment, so a new copy must only take this spelling from the signed ones.
+    // The first entry has rejected or queued the payment, so a new copy must only take this spelling from the signed ones.
     let is_rejected =
         matches!(classification, Classification::Retry(KnownBatch { status: Status::Ordered { .. }, .. }));
     let expires_at_ms = if is_rejected { 0 } else { expires_at_ms };

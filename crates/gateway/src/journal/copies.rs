@@ -3,13 +3,14 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use meridel_types::{Entry, EntryBody, Error, LedgerCommitment, normalize_batch_id};
+use meridel_types::{Entry, Error, LedgerCommitment, normalize_batch_id};
 
 use super::{
     Journal,
     checks::{Verdict, convert_classification},
     history::record_entries,
-    known::{IdClaim, KnownReader},
+    known::{IdClaim, KnownReader, OrderedCopy},
+    own_entries::RangeReader,
     pending::{Pending, is_pending_and},
     records::Records,
     retention::is_older_than_index,
@@ -22,8 +23,7 @@ use crate::{
 };
 
 impl Journal {
-    /// Returns the position of a copy in the index, and its number of rejected transfers.
-    pub(crate) async fn find_ordered_copy(&self, message: Identity) -> Result<Option<(u64, usize)>, Error> {
+    pub(crate) async fn find_ordered_copy(&self, message: Identity) -> Result<Option<OrderedCopy>, Error> {
         let find = move |records: Records| KnownReader::new(records, None).find_ordered_copy(&message);
         self.database.run_operation(find).await
     }
@@ -130,7 +130,8 @@ impl Journal {
             transfers.iter().filter_map(|(_, derived)| *derived).flat_map(|derived| derived.to_array());
         let uetrs: HashSet<_> = transfers.iter().filter_map(|(key, _)| key.uetr).chain(derived).collect();
         let is_related = |(_, entry): &(u64, Entry)| {
-            let EntryBody::Batch { batch, .. } = &entry.body else { return false };
+            // A resolution is related through its batch, which precedes it.
+            let Some(batch) = entry.as_batch() else { return false };
             normalize_batch_id(&batch.batch_id) == normalize_batch_id(&batch_id)
                 || placeholder_id.as_ref() == Some(&batch.batch_id)
                 || batch
@@ -138,16 +139,26 @@ impl Journal {
                     .iter()
                     .any(|transfer| transfer.uetr.is_some_and(|uetr| uetrs.contains(&uetr)))
         };
-        let mut related = Vec::new();
+        let (mut related, mut positions) = (Vec::new(), HashSet::new());
         for range in self
             .list_ranges_before_resets(window_ms, start)
             .await?
             .into_iter()
             .chain(std::iter::once(start..end))
         {
-            let mut reader = self.client.read_history(range.start, ledger).with_end(range.end);
-            while let Some(entries) = self.read_own_entries(&mut reader).await? {
-                related.extend(entries.into_iter().filter(is_related));
+            let mut reader = RangeReader::new(&self.client, range, ledger);
+            while let Some(entries) = reader.read_entries().await? {
+                for item in entries {
+                    let resolves_related = item
+                        .1
+                        .get_resolved_transfers()
+                        .iter()
+                        .any(|queued| positions.contains(&queued.batch_position));
+                    if resolves_related || is_related(&item) {
+                        positions.insert(item.0);
+                        related.push(item);
+                    }
+                }
             }
         }
         Ok(related)

@@ -29,12 +29,14 @@ pub(super) fn start_counting(records: Records, position: u64) -> Result<u64> {
     records.put_value(&Table::ForeignDebits.build_key(&[]), &debits).map(|()| 0)
 }
 
-/// The position, the batch id and the signed hash of a batch that has moved money.
+/// The position, the batch id and the signed hash of a batch that has moved money, or has queued a transfer.
 type Debit = (u64, String, Hash);
 
 pub(super) fn list_debits(entries: &[(u64, Entry)]) -> Vec<Debit> {
     let convert = |(position, entry): &(u64, Entry)| {
-        let batch = entry.as_batch().filter(|_| entry.count_settled_transfers() > 0)?;
+        let batch = entry
+            .as_batch()
+            .filter(|_| entry.count_settled_transfers() + entry.count_queued_transfers() > 0)?;
         Some((*position, batch.batch_id.clone(), compute_signed_hash(batch)))
     };
     entries.iter().filter_map(convert).collect()

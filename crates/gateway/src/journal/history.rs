@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_client::{HistoryReader, VerifiedRead};
+use meridel_client::VerifiedRead;
 use meridel_types::{
-    DAY_MS, DUPLICATE_WINDOW_MS, Entry, EntryBody, Error, Hash, HistoryPage, LedgerCommitment, Withdrawal,
+    DAY_MS, DUPLICATE_WINDOW_MS, Entry, EntryBody, Error, Hash, LedgerCommitment, Withdrawal,
 };
 
 use super::{
@@ -15,7 +15,9 @@ use super::{
     foreign_debits::{count_foreign_debits, list_debits, start_counting},
     index::{EntryTime, OrderedBatch, PreparedEntry, compute_entry_time_ms, find_entry_time_ms, is_indexed},
     keys::{Table, get_final_number},
+    own_entries::{RangeReader, select_own_entries},
     payments::find_first_acceptance_ms,
+    queue::{find_first_queued_position, record_resolution},
     records::{Records, Trailing},
     retention::{RETENTION_MS, delete_delayed_records, delete_records},
     signatures::delete_signatures,
@@ -134,7 +136,7 @@ impl Journal {
         while let Some(page) = reader.read_page().await? {
             let positions = page.frontier.get_size()..reader.get_position();
             let has_same_root = expected_root.take().is_none_or(|root| root == page.frontier.compute_root());
-            let entries = self.select_own_entries(page);
+            let entries = select_own_entries(self.client.get_bank(), page);
             let is_unchanged = |(position, Trailing(time_ms)): (&u64, &EntryTime)| {
                 let index = entries.binary_search_by_key(position, |&(position, _)| position);
                 index.is_ok_and(|index| {
@@ -175,18 +177,19 @@ impl Journal {
             find_cursor(records)?.iter().try_for_each(|&cursor| {
                 store_cursor(records, Cursor { ledger_time_ms: Cursor::REBUILD_TIME_MS, ..cursor })
             })?;
-            find_first_acceptance_ms(records)
+            Ok((find_first_acceptance_ms(records)?, find_first_queued_position(records)?))
         };
         // A payment may have been withdrawn at any time since its acceptance.
-        let acceptance_ms = self.database.run_operation(stop_pruning).await?;
+        let (acceptance_ms, queued_position) = self.database.run_operation(stop_pruning).await?;
         let start_ms = ledger
             .time_ms
             .saturating_sub(RETENTION_MS + RESET_MARGIN_MS)
             .min(acceptance_ms.unwrap_or(u64::MAX).saturating_sub(DAY_MS));
         let start = self.client.find_position_by_time(start_ms, ledger.size).await?;
+        let start = start.min(queued_position.unwrap_or(u64::MAX));
         for range in self.list_ranges_before_resets(start_ms..u64::MAX, start).await? {
-            let mut reader = self.client.read_history(range.start, ledger).with_end(range.end);
-            while let Some(entries) = self.read_own_entries(&mut reader).await? {
+            let mut reader = RangeReader::new(&self.client, range, ledger);
+            while let Some(entries) = reader.read_entries().await? {
                 self.database.run_operation(move |records| record_entries(records, &entries)).await?;
             }
         }
@@ -211,8 +214,9 @@ impl Journal {
             scanned.filter(|&(first, next)| (first..=next).contains(&start)).unwrap_or((start, start));
         announce_scan(end.saturating_sub(position));
         let mut reader = self.client.read_history(position, ledger).with_end(end);
-        while let Some(entries) = self.read_own_entries(&mut reader).await? {
-            let scanned = (start, reader.get_position());
+        while let Some(page) = reader.read_page().await? {
+            let (entries, scanned) =
+                (select_own_entries(self.client.get_bank(), page), (start, reader.get_position()));
             let insert = move |records: Records| {
                 for (_, entry) in &entries {
                     let Some(withdrawal) = find_withdrawal(entry) else { continue };
@@ -227,8 +231,7 @@ impl Journal {
 
     /// Returns false if the index has an entry with another time at `position`.
     pub(crate) async fn has_entry(&self, position: u64, entry: &Entry) -> Result<bool, Error> {
-        let (status, expected_ms) =
-            (Status::Ordered { position, rejected_count: 0 }, compute_entry_time_ms(entry));
+        let (status, expected_ms) = (Status::from_settlement(position), compute_entry_time_ms(entry));
         let time_ms = self.database.run_operation(move |records| find_entry_time_ms(records, status)).await?;
         Ok(time_ms.is_none_or(|time_ms| time_ms == expected_ms))
     }
@@ -301,19 +304,6 @@ impl Journal {
         while self.database.run_operation(prune_some).await? {}
         Ok(())
     }
-
-    /// Returns the bank's batches in the next page, with their positions.
-    pub(super) async fn read_own_entries(
-        &self,
-        reader: &mut HistoryReader,
-    ) -> Result<Option<Vec<(u64, Entry)>>> {
-        Ok(reader.read_page().await?.map(|page| self.select_own_entries(page)))
-    }
-
-    fn select_own_entries(&self, page: HistoryPage) -> Vec<(u64, Entry)> {
-        let is_own = |(_, entry): &(u64, Entry)| matches!(&entry.body, EntryBody::Batch { batch, .. } if batch.debtor == self.client.get_bank());
-        std::iter::zip(page.frontier.get_size().., page.entries).filter(is_own).collect()
-    }
 }
 
 fn announce_scan(entry_count: u64) {
@@ -373,6 +363,11 @@ pub(super) fn record_entries(records: Records, entries: &[(u64, Entry)]) -> Resu
         if let Some(withdrawal) = find_withdrawal(entry) {
             let min_ledger_size = withdrawal.min_ledger_size.min(position + 1);
             record_published_withdrawal(records, &withdrawal.message, min_ledger_size, entry)?;
+        }
+        if let EntryBody::Resolution { .. } = entry.body {
+            let scan_time_ms = find_cursor(records)?.map(|cursor| cursor.ledger_time_ms);
+            let scan_time_ms = scan_time_ms.filter(|&time_ms| time_ms != Cursor::REBUILD_TIME_MS);
+            record_resolution(records, *position, entry, scan_time_ms.unwrap_or(0))?;
         }
         PreparedEntry::new(*position, entry).iter().try_for_each(|prepared| prepared.record(records))?;
     }

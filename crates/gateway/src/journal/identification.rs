@@ -13,6 +13,7 @@ use super::{
     keys::Table,
     known::KnownReader,
     pending::{Pending, is_pending_and},
+    queue::has_cancelled_transfer,
     records::Records,
     retention::schedule_deletion,
     timing::MAX_HOLD_DAYS,
@@ -26,7 +27,7 @@ use crate::{
 
 impl Journal {
     /// Gives a message without an id of its own the first generated id that cannot lock it out: one that
-    /// is free, or under which these transfers moved money or were withdrawn. The table then decides by
+    /// is free, or under which these transfers moved money, wait, or were withdrawn or cancelled. The table then decides by
     /// their identifiers.
     pub(crate) async fn assign_batch_id(&self, mut payment: Payment) -> Result<Payment, Error> {
         let OriginalMessage { has_generated_id, transactions, .. } = &payment.original;
@@ -37,9 +38,12 @@ impl Journal {
             return Ok(payment);
         }
         let (transfers_hash, transfer_count) = (payment.compute_content().transfers_hash, transactions.len());
-        let is_used_up = move |(_, batch): &(_, KnownBatch)| {
-            batch.content.transfers_hash != transfers_hash
-                || matches!(batch.status, Status::Ordered { rejected_count, .. } if rejected_count == transfer_count)
+        let is_used_up = move |records: Records, batch: &KnownBatch| match batch.status {
+            _ if batch.content.transfers_hash != transfers_hash => Ok(true),
+            Status::Ordered { position, rejected_count, .. } if rejected_count == transfer_count => {
+                has_cancelled_transfer(records, position).map(|is_cancelled| !is_cancelled)
+            }
+            _ => Ok(false),
         };
         let assign = move |records: Records| {
             let mut message = payment.compute_identity();
@@ -51,7 +55,10 @@ impl Journal {
             }
             for skip_count in 0.. {
                 let batches = list_ordered_batches(records, &message.batch_id)?;
-                if is_withdrawn(records, &message)? || !batches.iter().all(is_used_up) {
+                let are_used_up = batches.iter().map(|(_, batch)| is_used_up(records, batch));
+                if is_withdrawn(records, &message)?
+                    || are_used_up.collect::<Result<Vec<_>>>()?.contains(&false)
+                {
                     break;
                 }
                 if batches.is_empty() && skip_count >= stored_count {

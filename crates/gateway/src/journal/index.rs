@@ -6,12 +6,14 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
 use meridel_types::{
-    Batch, CancelledBatch, Date, Entry, EntryBody, Hash, Receipt, SettledTransfer, TransactionDigest,
-    TransactionIds, Uetr, encode,
+    Batch, CancelledBatch, Date, Entry, EntryBody, Hash, Outcome, Receipt, TransactionDigest, TransactionIds,
+    TransferRecord, TransferStatus, Uetr, encode,
 };
+use smallvec::SmallVec;
 
 use super::{
     keys::Table,
+    queue::{find_final_status, read_resolved},
     records::{PreparedRecords, Records, Trailing},
     retention::{RETENTION_MS, put_until},
     signatures::remove_signature,
@@ -29,11 +31,13 @@ pub(super) struct OrderedBatch {
     batch_id: String,
     pub signed_hash: Hash,
     content: BatchContent,
+    /// Includes the queued transfers, whose number is then at the end of the key.
     rejected_count: usize,
     stated_times: Trailing<Hash>,
 }
 
-/// A settled transfer with a UETR.
+/// A transfer that has settled, or waits. The key of a queued one ends with its transfer index, by which a reader
+/// finds its resolution.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Settlement {
     position: u64,
@@ -41,19 +45,50 @@ pub(super) struct Settlement {
     /// The date of its batch.
     pub date: Date,
     pub key: TransferKey,
+    #[borsh(skip)]
+    pub is_waiting: bool,
+}
+
+/// The lengths of the keys of a transfer that has settled with its batch.
+const UETR_KEY_BYTES: usize = 25;
+const TRANSACTION_KEY_BYTES: usize = 30;
+
+/// Returns the transfers of `entry` that have settled or may still settle, each with the end of its keys.
+fn list_payable_transfers(entry: &Entry) -> impl Iterator<Item = (TransferRecord<'_>, SmallVec<[u8; 2]>)> {
+    entry.list_transfers(0).filter_map(|record| match record.outcome {
+        Outcome::Settled => Some((record, SmallVec::new())),
+        Outcome::Queued => Some((record, (record.transfer_index as u16).to_be_bytes().into())),
+        _ => None,
+    })
 }
 
 impl Settlement {
-    fn add_by_uetr(&self, prepared: &mut PreparedRecords) {
+    fn add_by_uetr(&self, prepared: &mut PreparedRecords, suffix: &[u8]) {
         if let Some(uetr) = self.key.uetr {
-            prepared
-                .add_record(&Table::Settlements.build_key(&[&uetr.0, &self.position.to_be_bytes()]), self);
+            prepared.add_record(
+                &Table::Settlements.build_key(&[&uetr.0, &self.position.to_be_bytes(), suffix]),
+                self,
+            );
         }
+    }
+
+    /// Returns `None` if it was queued and has ended unpaid. `suffix` is the end of its key.
+    fn apply_resolution(self, suffix: &[u8], records: Records) -> Result<Option<Self>> {
+        let Some(&index) = suffix.first_chunk() else { return Ok(Some(self)) };
+        Ok(match find_final_status(records, self.position, u16::from_be_bytes(index))? {
+            None => Some(Self { is_waiting: true, ..self }),
+            Some(TransferStatus { outcome: Outcome::Settled, position, .. }) => {
+                Some(Self { position, ..self })
+            }
+            Some(_) => None,
+        })
     }
 
     /// `key` adds what the entry does not show.
     pub fn into_known(self, key: TransferKey) -> KnownTransfer {
-        let status = Status::Ordered { position: self.position, rejected_count: 0 };
+        let position = self.position;
+        let status =
+            if self.is_waiting { Status::Queued { position } } else { Status::from_settlement(position) };
         KnownTransfer { batch_id: self.batch_id, key, status }
     }
 }
@@ -103,8 +138,12 @@ impl PreparedEntry {
             let (batch_id, content) = (batch.batch_id.clone(), BatchContent::from_batch(batch));
             let rejected_count = batch.transfers.len() - entry.count_settled_transfers();
             let stated_times = Trailing(batch.transaction_ids.as_ref().and_then(|ids| ids.stated_times));
+            let mut key = Table::Batches.build_id_key(&batch_id, &position.to_be_bytes());
+            if let queued_count @ 1.. = entry.count_queued_transfers() as u16 {
+                key.extend(queued_count.to_be_bytes());
+            }
             records.add_record(
-                &Table::Batches.build_id_key(&batch_id, &position.to_be_bytes()),
+                &key,
                 &OrderedBatch { position, batch_id, signed_hash, content, rejected_count, stated_times },
             );
         }
@@ -114,11 +153,12 @@ impl PreparedEntry {
             batch_id: batch.batch_id.clone(),
             date: batch.date,
             key: TransferKey::default(),
+            is_waiting: false,
         };
-        for SettledTransfer { transfer_index: index, transfer, .. } in entry.list_settled_transfers(position)
+        for (TransferRecord { transfer_index: index, transfer, .. }, suffix) in list_payable_transfers(entry)
         {
             settlement.key = TransferKey::from_transfer(transfer);
-            settlement.add_by_uetr(&mut records);
+            settlement.add_by_uetr(&mut records, &suffix);
             let Some(TransactionIds { value_date, digests, .. }) = &batch.transaction_ids else { continue };
             let Some(&Some(TransactionDigest(digest))) = digests.get(index) else { continue };
             (settlement.key.transaction, settlement.key.value_date) = (Some(digest), Some(*value_date));
@@ -128,6 +168,7 @@ impl PreparedEntry {
                 &identifier,
                 &position.to_be_bytes(),
                 &(index as u32).to_be_bytes(),
+                &suffix,
             ]);
             records.add_record(&key, &(&settlement, Trailing(batch.signer.map(|signer| signer.id))));
         }
@@ -147,36 +188,45 @@ impl PreparedEntry {
 /// Indexes the transaction ids of a payment that version 0.1.0 or a library signed, with no UETR for them.
 pub(super) fn record_transaction_ids(records: Records, payment: &Payment, receipt: &Receipt) -> Result<()> {
     let has_unsigned_id = |index: usize| payment.original.transactions[index].get_payment_id().is_some();
-    let transfers = receipt
-        .entry
-        .list_settled_transfers(receipt.position)
-        .filter(|settled| settled.transfer.uetr.is_none());
-    let indexes = Vec::from_iter(
-        transfers.map(|settled| settled.transfer_index).filter(|&index| has_unsigned_id(index)),
+    let transfers = Vec::from_iter(
+        list_payable_transfers(&receipt.entry)
+            .filter(|(record, _)| record.transfer.uetr.is_none() && has_unsigned_id(record.transfer_index)),
     );
-    if indexes.is_empty() {
+    if transfers.is_empty() {
         return Ok(());
     }
     let identity = payment.compute_identity();
     let (position, Batch { batch_id, date, .. }) = (receipt.position, &payment.batch);
     let mut prepared = PreparedRecords::default();
-    for (key, _) in indexes.into_iter().map(|index| identity.transfers[index]) {
-        Settlement { position, batch_id: batch_id.clone(), date: *date, key }.add_by_uetr(&mut prepared);
+    for (record, suffix) in transfers {
+        let (key, _) = identity.transfers[record.transfer_index];
+        Settlement { position, batch_id: batch_id.clone(), date: *date, key, is_waiting: false }
+            .add_by_uetr(&mut prepared, &suffix);
     }
-    put_until(records, Table::DelayedDeletions, receipt.entry.time_ms + RETENTION_MS, &prepared, &[])
+    // The record of a queued transfer must not outlast that of its resolution.
+    let table =
+        if receipt.entry.count_queued_transfers() > 0 { Table::Deletions } else { Table::DelayedDeletions };
+    put_until(records, table, receipt.entry.time_ms + RETENTION_MS, &prepared, &[])
 }
 
 /// Returns the batches that took any spelling of `batch_id`, oldest first, with their signed hashes.
 pub(super) fn list_ordered_batches(records: Records, batch_id: &str) -> Result<Vec<(Hash, KnownBatch)>> {
-    let convert =
-        |(_, OrderedBatch { position, batch_id, signed_hash, content, rejected_count, stated_times })| {
-            let content = BatchContent { stated_times: stated_times.0, ..content };
-            (
-                signed_hash,
-                KnownBatch { batch_id, content, status: Status::Ordered { position, rejected_count } },
-            )
-        };
-    Ok(records.list_prefix(&Table::Batches.build_id_key(batch_id, &[]))?.into_iter().map(convert).collect())
+    let prefix = Table::Batches.build_id_key(batch_id, &[]);
+    let convert = |(key, batch): (Vec<u8>, OrderedBatch)| {
+        let OrderedBatch { position, batch_id, signed_hash, content, mut rejected_count, stated_times } =
+            batch;
+        let mut waiting_count = 0;
+        if let Some(&queued_count) = key[prefix.len() + size_of::<u64>()..].first_chunk() {
+            let resolved = read_resolved(records, position)?;
+            waiting_count = usize::from(u16::from_be_bytes(queued_count)).saturating_sub(resolved.len());
+            let settled_count = resolved.values().filter(|status| status.outcome == Outcome::Settled).count();
+            rejected_count = rejected_count.saturating_sub(waiting_count + settled_count);
+        }
+        let content = BatchContent { stated_times: stated_times.0, ..content };
+        let status = Status::Ordered { position, rejected_count, waiting_count };
+        Ok((signed_hash, KnownBatch { batch_id, content, status }))
+    };
+    records.list_prefix(&prefix)?.into_iter().map(convert).collect()
 }
 
 /// Returns the [`EntryTime`] of an ordered batch.
@@ -189,31 +239,34 @@ pub(super) fn find_entry_time_ms(records: Records, status: Status) -> Result<Opt
 
 pub(super) fn list_settlements(records: Records, uetr: Option<Uetr>) -> Result<Vec<Settlement>> {
     let Some(uetr) = uetr else { return Ok(Vec::new()) };
-    let settlements = records.list_prefix(&Table::Settlements.build_key(&[&uetr.0]))?;
-    Ok(settlements.into_iter().map(|(_, settlement)| settlement).collect())
+    let settlements =
+        records.list_prefix::<Settlement>(&Table::Settlements.build_key(&[&uetr.0]))?.into_iter();
+    settlements
+        .filter_map(|(key, settlement)| {
+            settlement.apply_resolution(&key[UETR_KEY_BYTES..], records).transpose()
+        })
+        .collect()
 }
 
-/// A settled transfer, and the `signer.id` of its batch.
+/// A settled or queued transfer, and the `signer.id` of its batch.
 type TransactionRecord = (Settlement, Trailing<u64>);
 
-fn read_transactions(
-    records: Records,
-    identifier: Identifier,
-) -> Result<impl Iterator<Item = TransactionRecord>> {
-    let prefix = Table::Transactions.build_key(&[&encode(&identifier)]);
-    Ok(records.list_prefix(&prefix)?.into_iter().map(|(_, record)| record))
+fn read_transactions(records: Records, identifier: Identifier) -> Result<Vec<(Vec<u8>, TransactionRecord)>> {
+    records.list_prefix(&Table::Transactions.build_key(&[&encode(&identifier)]))
 }
 
-/// Returns the settled transfers whose batches carry the transaction id of `identifier`.
+/// Returns the settled and the waiting transfers whose batches carry the transaction id of `identifier`.
 pub(super) fn list_transactions(records: Records, identifier: Identifier) -> Result<Vec<KnownTransfer>> {
-    let convert = |(settlement, _): TransactionRecord| {
+    let mut transfers = Vec::new();
+    for (record_key, (settlement, _)) in read_transactions(records, identifier)? {
         let key = settlement.key;
-        settlement.into_known(key)
-    };
-    Ok(read_transactions(records, identifier)?.map(convert).collect())
+        let newest = settlement.apply_resolution(&record_key[TRANSACTION_KEY_BYTES..], records)?;
+        transfers.extend(newest.map(|settlement| settlement.into_known(key)));
+    }
+    Ok(transfers)
 }
 
-/// Whether a signer that is not in `signer_ids` has settled a transaction id of `message` at one of `positions`,
+/// Whether a signer that is not in `signer_ids` has settled or queued a transaction id of `message` at one of `positions`,
 /// in a transfer that may be a copy.
 pub(super) fn has_foreign_transaction(
     records: Records,
@@ -226,9 +279,12 @@ pub(super) fn has_foreign_transaction(
     for identifier in
         identifiers.into_iter().filter(|identifier| matches!(identifier, Identifier::Transaction { .. }))
     {
-        if read_transactions(records, identifier)?.any(|(settlement, Trailing(signer_id))| {
-            positions.contains(&settlement.position) && signer_id.is_some_and(|id| !signer_ids.contains(&id))
-        }) {
+        if read_transactions(records, identifier)?.into_iter().any(
+            |(_, (settlement, Trailing(signer_id)))| {
+                positions.contains(&settlement.position)
+                    && signer_id.is_some_and(|id| !signer_ids.contains(&id))
+            },
+        ) {
             return Ok(true);
         }
     }

@@ -84,6 +84,13 @@ pub(super) enum Table {
     Streak = 70,
     /// By token name: the day of its last new payment.
     LastUsageDay = 71,
+    /// By the position of its batch and its index: that index, and the final `TransferStatus` of a queued transfer.
+    Resolutions = 80,
+    /// By the position of its batch and its batch id: the batch id of a payment with waiting transfers. It is in
+    /// `Results`, and not yet in `Finished`.
+    QueuedPayments = 81,
+    /// By batch id: the batch id of a payment that has left `QueuedPayments`, until the gateway has logged that.
+    ResolvedPayments = 82,
 
     // The conversion empties the rest.
     /// From versions 2 to 4: the number of commits.
@@ -164,6 +171,7 @@ static LAYOUTS: [(Placement, SearchKey); 256] = {
     layouts[Table::LegacyTransactions as usize] = (Placement::Run, SearchKey::Length(17));
     layouts[Table::Withdrawals as usize] = (Placement::Run, SearchKey::BatchId);
     layouts[Table::WithdrawnTransfers as usize] = (Placement::Run, SearchKey::Length(33));
+    layouts[Table::Resolutions as usize] = (Placement::Run, SearchKey::Length(9));
     layouts[Table::Requests as usize] = (Placement::Attachment, SearchKey::Whole);
     layouts
 };

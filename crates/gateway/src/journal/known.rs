@@ -38,6 +38,14 @@ pub(super) struct KnownReader<'a> {
     claims: HashMap<u64, (Claim, Option<Status>)>,
 }
 
+/// An entry in the index, with the newest outcomes of its transfers.
+#[derive(Clone, Copy)]
+pub(crate) struct OrderedCopy {
+    pub position: u64,
+    pub settled_count: usize,
+    pub waiting_count: usize,
+}
+
 /// A claim on the batch id of a message.
 pub(super) struct IdClaim {
     pub sequence: u64,
@@ -132,14 +140,17 @@ impl<'a> KnownReader<'a> {
         Ok(self.find_ordered_copy(&message)?.is_some())
     }
 
-    /// Returns the position of the entry of which `message` is a retry, and its number of rejected transfers.
-    pub fn find_ordered_copy(&mut self, message: &Identity) -> Result<Option<(u64, usize)>> {
+    /// Returns the entry of which `message` is a retry.
+    pub fn find_ordered_copy(&mut self, message: &Identity) -> Result<Option<OrderedCopy>> {
         let known = Known { batches: self.read_batches(message)?, ..Known::default() };
         Ok(match classify_message(message, &known) {
             Classification::Retry(&KnownBatch {
-                status: Status::Ordered { position, rejected_count },
+                status: Status::Ordered { position, rejected_count, waiting_count },
                 ..
-            }) => Some((position, rejected_count)),
+            }) => {
+                let settled_count = message.transfers.len().saturating_sub(rejected_count + waiting_count);
+                Some(OrderedCopy { position, settled_count, waiting_count })
+            }
             _ => None,
         })
     }

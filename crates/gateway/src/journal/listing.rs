@@ -1,4 +1,5 @@
-//! Pages of the journal's payments: the pending ones by acceptance, then the others by the time of their result.
+//! Pages of the journal's payments: those without a result by acceptance, those with waiting transfers by position,
+//! then the others by the time of their result.
 
 use anyhow::Result;
 use meridel_types::Error;
@@ -6,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Journal, StoredPayment, keys::Table, payments::read_payment, pending::list_pending_range,
-    records::Records,
+    queue::list_queued_payments, records::Records,
 };
 
 /// A page ends with the payment that reaches this, which bounds the time for which new payments wait.
@@ -35,14 +36,21 @@ impl Journal {
     ) -> Result<(Vec<StoredPayment>, Option<PageCursor>), Error> {
         let list = move |records: Records| {
             let mut batch_ids: Vec<(Vec<u8>, String)> = Vec::new();
-            if kind != Some(PaymentKind::Finished) {
+            // The numbers of the tables are not in the order of the list.
+            let starts_in = |table: Table| cursor.first() == Some(&(table as u8));
+            let (is_queued, is_finished) = (starts_in(Table::QueuedPayments), starts_in(Table::Finished));
+            if kind != Some(PaymentKind::Finished) && !is_queued && !is_finished {
                 let pending = list_pending_range(records, &cursor, u64::MAX, limit + 1)?.into_iter();
                 batch_ids.extend(pending.map(|(sequence, pending)| {
                     (Table::Pending.build_number_key(sequence, &[]), pending.batch_id)
                 }));
             }
+            if kind != Some(PaymentKind::Finished) && !is_finished {
+                batch_ids.extend(list_queued_payments(records, &cursor, limit + 1)?);
+            }
             if kind != Some(PaymentKind::Pending) {
-                let start = Table::Finished.build_number_key(since_ms, &[]).max(cursor);
+                let start = Table::Finished.build_number_key(since_ms, &[]);
+                let start = if is_queued { start } else { start.max(cursor) };
                 batch_ids.extend(records.list_range(&start, &[Table::Finished as u8 + 1], limit + 1)?);
             }
             read_page(records, batch_ids, limit)

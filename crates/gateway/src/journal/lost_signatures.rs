@@ -107,7 +107,8 @@ fn may_be_due(payment: &Payment, time_ms: u64) -> bool {
 fn is_blocked_by_entry(records: Records, payment: &Payment) -> Result<bool> {
     let batch_id = &payment.batch.batch_id;
     for transfer in &payment.batch.transfers {
-        if !list_settlements(records, transfer.uetr)?.is_empty() {
+        // A transfer that waits may end unpaid, which frees its UETR.
+        if list_settlements(records, transfer.uetr)?.iter().any(|settlement| !settlement.is_waiting) {
             return Ok(true);
         }
     }

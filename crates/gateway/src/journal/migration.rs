@@ -201,7 +201,7 @@ fn convert_result(batch: &Batch, result: OldResult) -> Result<PaymentResult> {
             let is_own = matches!(&receipt.entry.body, EntryBody::Batch { batch: ordered, .. }
                 if ordered.get_content_hash() == compute_content_hash(batch));
             ensure!(is_own, "its batch is damaged");
-            return Ok(PaymentResult::Ordered(receipt));
+            return Ok(PaymentResult::Ordered(Receipt::into(receipt)));
         }
         OldResult::NeverOrdered => Refusal::from_rejection(
             Reason::Expired.with("the date window ended before the batch was ordered"),

@@ -21,8 +21,10 @@ mod listing;
 mod locks;
 mod lost_signatures;
 mod migration;
+mod own_entries;
 mod payments;
 mod pending;
+mod queue;
 mod readings;
 mod records;
 mod requests;
@@ -42,13 +44,14 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meridel_client::{Client, Verifier};
 use meridel_types::{BankId, BatchSigner};
-use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::sync::{Mutex, Notify, Semaphore, watch};
 
 pub(crate) use self::{
     admission::{Admission, AdmissionTerms},
     backup::{Staging, find_backup_time_s, measure_journal_bytes},
     cancellations::MissingRecord,
     checks::{Attempt, Delay, Verdict},
+    known::OrderedCopy,
     listing::{PageCursor, PaymentKind},
     lost_signatures::LedgerView,
     payments::{PendingPayment, StoredPayment},
@@ -77,6 +80,7 @@ pub struct Journal {
     admission_permits: [Arc<Semaphore>; 2],
     scan_lock: Arc<Mutex<()>>,
     scans: watch::Sender<history::ScanState>,
+    queued_payment: Arc<Notify>,
 }
 
 impl Journal {
@@ -130,6 +134,7 @@ impl Journal {
                 admission_permits: [admission::MAX_QUEUED_WEIGHT; 2].map(Semaphore::new).map(Arc::new),
                 scan_lock: Arc::default(),
                 scans: watch::Sender::default(),
+                queued_payment: Arc::default(),
             },
             exit,
         ))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_iso20022::{OriginalMessage, Reason, SettlementWindow};
-use meridel_types::{Batch, DAY_MS, Error, Receipt};
+use meridel_types::{Batch, BatchStatus, DAY_MS, Error, Outcome, Receipt, Resolved};
 use serde::Deserialize;
 
 use super::{
@@ -17,11 +17,12 @@ use super::{
     pending::{
         Event, Expiry, Pending, apply_event, is_pending, list_pending, list_pending_range, remove_pending,
     },
+    queue::{insert_queued_payment, read_resolved},
     records::{Encoded, PreparedRecords, Records},
     requests::remove_request,
     retention::PRUNED_PER_OPERATION,
     timing::MAX_HOLD_DAYS,
-    token_usage::refund_token,
+    token_usage::{refund_token, refund_transfers},
 };
 use crate::{
     identity::{Identity, SimilarPolicy},
@@ -36,7 +37,7 @@ pub(crate) struct StoredPayment {
     /// Increases in the order of acceptance.
     pub sequence: u64,
     pub payment: Arc<Payment>,
-    /// `None` while the payment is pending.
+    /// `None` until the payment is ordered or refused.
     pub result: Option<PaymentResult>,
 }
 
@@ -75,6 +76,8 @@ enum ResultRecord {
     Ordered(Receipt),
     /// JSON.
     Refused(Vec<u8>),
+    /// Outlasts the index, which has the resolutions of a batch that is still `Ordered`.
+    Resolved(Receipt, Resolved),
 }
 
 impl Journal {
@@ -146,7 +149,8 @@ impl Journal {
     ) -> Result<(), Error> {
         let entry =
             result.get_receipt().and_then(|receipt| PreparedEntry::new(receipt.position, &receipt.entry));
-        let encoded = encode_result(&result, ledger_time_ms);
+        let (encoded, has_queued_transfer) =
+            (encode_result(&result, ledger_time_ms), result.has_queued_transfer());
         let record = move |records: Records| {
             match (sequence, result.get_receipt()) {
                 (Some(sequence), _) => store_result(records, sequence, &payment, &result, &encoded)?,
@@ -155,7 +159,11 @@ impl Journal {
             }
             entry.iter().try_for_each(|prepared| prepared.record(records))
         };
-        self.database.run_operation(record).await
+        self.database.run_operation(record).await?;
+        if has_queued_transfer {
+            self.queued_payment.notify_one();
+        }
+        Ok(())
     }
 
     /// Forgets the payments that finished before the ledger time `cutoff_ms`, and never a pending one.
@@ -189,7 +197,16 @@ pub(super) fn read_payment(records: Records, batch_id: &str) -> Result<StoredPay
 pub(super) fn load_payment(records: Records, record: PaymentRecord) -> Result<StoredPayment> {
     let PaymentRecord { sequence, batch, description } = record;
     let result = match records.find_value::<(u64, _)>(&build_key(Table::Results, &batch.batch_id))? {
-        Some((_, ResultRecord::Ordered(receipt))) => Some(PaymentResult::Ordered(receipt)),
+        Some((_, ResultRecord::Ordered(receipt))) => {
+            let mut status = BatchStatus::from(receipt);
+            if !status.is_final() {
+                status.resolved = read_resolved(records, status.receipt.position)?;
+            }
+            Some(PaymentResult::Ordered(status))
+        }
+        Some((_, ResultRecord::Resolved(receipt, resolved))) => {
+            Some(PaymentResult::Ordered(BatchStatus { receipt, resolved }))
+        }
         Some((_, ResultRecord::Refused(json))) => {
             Some(PaymentResult::Refused(serde_json::from_slice(&json)?))
         }
@@ -233,7 +250,7 @@ pub(super) fn find_payment(records: Records, batch_id: &str) -> Result<Option<St
 }
 
 impl StoredPayment {
-    pub(super) fn is_withdrawn(&self) -> bool {
+    pub fn is_withdrawn(&self) -> bool {
         matches!(&self.result, Some(PaymentResult::Refused(refusal)) if refusal.reason == Reason::Withdrawn)
     }
 }
@@ -280,7 +297,12 @@ fn encode_payment(payment: &Payment) -> Encoded {
 /// Returns the ledger time, and a [`ResultRecord`].
 fn encode_result(result: &PaymentResult, ledger_time_ms: u64) -> (u64, Encoded) {
     let record = match result {
-        PaymentResult::Ordered(receipt) => ResultRecord::Ordered(receipt.clone()),
+        PaymentResult::Ordered(BatchStatus { receipt, resolved }) if resolved.is_empty() => {
+            ResultRecord::Ordered(receipt.clone())
+        }
+        PaymentResult::Ordered(BatchStatus { receipt, resolved }) => {
+            ResultRecord::Resolved(receipt.clone(), resolved.clone())
+        }
         PaymentResult::Refused(refusal) => {
             ResultRecord::Refused(serde_json::to_vec(refusal).expect("it has no map"))
         }
@@ -319,8 +341,33 @@ fn store_result(
     let batch_id = &payment.batch.batch_id;
     remove_pending(records, sequence)?;
     remove_request(records, sequence)?;
-    records.put_value(&Table::Finished.build_number_key(encoded.0, batch_id.as_bytes()), batch_id)?;
+    match result.get_receipt().filter(|_| result.has_queued_transfer()) {
+        Some(receipt) => {
+            let record = (encoded.0, ResultRecord::Ordered(receipt.clone()));
+            records.put_value(&build_key(Table::Results, batch_id), &record)?;
+            insert_queued_payment(records, receipt.position, batch_id)
+        }
+        None => store_final_result(records, batch_id, encoded),
+    }
+}
+
+fn store_final_result(records: Records, batch_id: &str, encoded: &(u64, Encoded)) -> Result<()> {
+    records.put_value(&Table::Finished.build_number_key(encoded.0, batch_id.as_bytes()), &batch_id)?;
     records.put_value(&build_key(Table::Results, batch_id), encoded)
+}
+
+/// Makes the result of a payment with queued transfers final if all of them have ended, and returns whether it has.
+pub(super) fn finish_queued_payment(records: Records, stored: &StoredPayment) -> Result<bool> {
+    let Some(result @ PaymentResult::Ordered(status)) = &stored.result else { return Ok(false) };
+    if !status.is_final() {
+        return Ok(false);
+    }
+    let is_unpaid =
+        |index| status.resolved.get(&(index as u16)).is_some_and(|end| end.outcome != Outcome::Settled);
+    refund_transfers(records, &stored.payment, is_unpaid)?;
+    let time_ms = status.list_statuses().max_by_key(|status| status.position).map_or(0, |last| last.time_ms);
+    store_final_result(records, &stored.payment.batch.batch_id, &encode_result(result, time_ms))
+        .map(|()| true)
 }
 
 /// Returns the size of its result.

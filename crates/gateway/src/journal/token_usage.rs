@@ -1,7 +1,7 @@
 //! What each token has used of its `daily_amount`. It changes in the transaction of the payment.
 
 use anyhow::Result;
-use meridel_types::{DAY_MS, Date, Receipt};
+use meridel_types::{DAY_MS, Date, Outcome, Receipt};
 
 use super::{keys::Table, records::Records, retention::schedule_deletion};
 use crate::{
@@ -76,17 +76,26 @@ pub(super) fn charge_token(
     Ok(check)
 }
 
-/// Takes the transfers that `receipt` does not settle out of the usage.
+/// Takes the transfers that `receipt` neither settles nor queues out of the usage.
 pub(super) fn refund_token(records: Records, payment: &Payment, receipt: Option<&Receipt>) -> Result<()> {
+    let outcomes = receipt.and_then(|receipt| receipt.entry.find_outcomes()).unwrap_or_default();
+    refund_transfers(records, payment, |index| {
+        !matches!(outcomes.get(index), Some(Outcome::Settled | Outcome::Queued))
+    })
+}
+
+/// Takes the transfers whose index `is_unpaid` selects out of the usage.
+pub(super) fn refund_transfers(
+    records: Records,
+    payment: &Payment,
+    is_unpaid: impl Fn(usize) -> bool,
+) -> Result<()> {
     let Some((token, day)) = find_account(payment.origin.as_ref()) else {
         return Ok(());
     };
     let Some(mut used) = find_usage(records, token, day)? else { return Ok(()) };
-    let transfers =
-        receipt.into_iter().flat_map(|receipt| receipt.entry.list_settled_transfers(receipt.position));
-    let settled = sum_amounts(transfers.map(|settled| settled.transfer));
-    for (currency, amount) in sum_amounts(&payment.batch.transfers) {
-        let refund = amount.saturating_sub(settled.get(&currency).copied().unwrap_or(0));
+    let unpaid = payment.batch.transfers.iter().enumerate().filter(|(index, _)| is_unpaid(*index));
+    for (currency, refund) in sum_amounts(unpaid.map(|(_, transfer)| transfer)) {
         used.entry(currency).and_modify(|total| *total = total.saturating_sub(refund));
     }
     store_usage(records, token, day, &used)

@@ -38,13 +38,17 @@ const MIN_VALIDITY_MS: u64 = 60_000;
 const MAX_LEDGER_SIZE: u64 = 1 << 52;
 
 impl RecordSender for Submitter {
-    /// Signs without the HSM.
+    /// Signs without the HSM, unless the batch cancels waiting transfers, which only the payment key can.
     async fn send_record(&self, mut batch: Batch) -> Result<Receipt> {
         ensure!(!self.reader.is_halted(), "the ledger is halted");
         batch.signer = self.driver.journal.find_signer(false);
         let payment_key = self.reader.get_payment_key();
         let secret = match &*payment_key {
             KeyHandle::Memory(secret) => SecretKey::clone(secret),
+            KeyHandle::External(_) if batch.cancelled_position.is_some() => {
+                let signed = tokio::task::spawn_blocking(move || batch.try_sign(&payment_key)).await??;
+                return Ok(self.client.submit_batch(&signed).await?);
+            }
             KeyHandle::External(_) => {
                 let WithdrawalKey { secret, delegation } =
                     self.withdrawal_keys.obtain_key(&payment_key, batch.date).await?;
@@ -105,7 +109,7 @@ impl Submitter {
     ) -> Result<()> {
         let journal = &self.driver.journal;
         if let Some(Verdict::Retry { position }) = journal.search_pruned_use(payment, ledger).await? {
-            let result = PaymentResult::Ordered(self.client.get_committed_receipt(position).await?);
+            let result = PaymentResult::Ordered(self.client.get_committed_receipt(position).await?.into());
             journal
                 .record_result(Some(sequence), Arc::clone(payment), result.clone(), ledger.time_ms)
                 .await?;

@@ -24,6 +24,7 @@ mod openapi;
 mod operations;
 mod ordering;
 mod proxy;
+mod queue;
 mod readings;
 mod requests;
 mod retention;

@@ -53,12 +53,22 @@ fn document_matches_the_routes_and_their_answers() {
     for (answer, status) in [
         (gateway.post_json("deliver=true", &payment), 200),
         (gateway.post_xml("format=json", &held), 202),
+        (
+            gateway.post_json(
+                "wait_ms=0&trade_id=T&receive_currency=USD&receive_amount=1",
+                &build_json("leg", &[(5, 1)]),
+            ),
+            202,
+        ),
         (gateway.post_json("", &build_json("id", &[(4, 1)])), 409),
         (gateway.post_json("", &build_json("zero", &[(4, 0)])), 422),
         (gateway.post_payment("", "text/plain", ""), 415),
     ] {
         assert_answer("/v1/payments", "post", answer, status);
     }
+
+    wait_until(|| gateway.get_path("/v1/payments/leg").to_json()["transfers"][0]["reason"] == "queued");
+    assert_answer("/v1/payments/{batch_id}", "get", gateway.get_path("/v1/payments/leg"), 202);
 
     for (path, operations) in paths {
         let target = path
@@ -110,7 +120,7 @@ fn document_matches_the_routes_and_their_answers() {
             }
         }
     }
-    for (batch_id, status) in [("held", 200), ("id", 409), ("unknown", 404)] {
+    for (batch_id, status) in [("held", 200), ("leg", 200), ("id", 409), ("unknown", 404)] {
         assert_answer("/v1/payments/{batch_id}", "delete", gateway.withdraw_payment(batch_id), status);
     }
 }

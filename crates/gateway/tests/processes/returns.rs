@@ -7,7 +7,7 @@ use meridel_types::{BankId, testing::get_euro};
 use crate::fixture::*;
 
 /// Returns `amount` euros of the credit with UETR number `uetr_number`, on a later day.
-fn build_return(message_id: &str, uetr_number: u64, amount: u64, day_count: i16) -> String {
+pub fn build_return(message_id: &str, uetr_number: u64, amount: u64, day_count: i16) -> String {
     (include_str!("../../../iso20022/samples/pacs004.xml").replace("RETURN-0001", message_id))
         .replace("5b0e7c1a-93d4-4f26-8a71-c2e94d60b3f8", &build_uetr(uetr_number).to_string())
         .replace("1245.00", &format!("{amount}.00"))
