@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    journal::{Expiry, PendingPayment},
+    journal::{Expiry, PendingPayment, PendingSync},
     message::{Payment, Priority},
     result::PaymentResult,
 };
@@ -195,6 +195,8 @@ pub(crate) struct ChainConditions {
     pub link: Option<ChainLink>,
     /// Gets a value once the batch must be signed again.
     pub abort_signal: Option<oneshot::Receiver<()>>,
+    /// Is set if the check is not durable yet. The batch is signed only after that.
+    pub check_sync: Option<PendingSync>,
 }
 
 /// The last link number. It starts at random, so that no link of an earlier process satisfies one of this.
@@ -314,6 +316,10 @@ impl Queue {
             &mut self.lanes[payment.priority as usize].reserved_load
         };
         if is_added { load.add_payment(payment) } else { load.remove_payment(payment) }
+    }
+
+    pub fn has_signed_payment(&self) -> bool {
+        self.lanes.iter().any(|lane| !lane.chain.is_empty())
     }
 
     pub fn has_round_failure(&self) -> bool {
@@ -739,6 +745,7 @@ impl Queue {
                 .map(|slot| (slot.candidate.payment.batch.batch_id.clone(), slot.progress.subscribe())),
             link: (chain.len() > 1).then_some(ChainLink { is_urgent, number, min_previous }),
             abort_signal: Some(abort_signal),
+            check_sync: None,
         })
     }
 

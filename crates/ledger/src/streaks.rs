@@ -8,22 +8,18 @@ use meridel_types::{BankId, Batch, Error, ErrorCode, Hash};
 
 use crate::hashed::{Hashed, StatePart};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Streak {
-    signer_id: u64,
-    /// The position of its first batch.
+    signer_id: Option<u64>,
+    /// The position after the bank's last batch before it.
     start: u64,
+    /// The position after its last batch.
+    end: u64,
 }
 
-/// By debtor. A bank whose last batch names no signer has none.
+/// By debtor. A bank without a batch under version 4 has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Streaks(BTreeMap<BankId, Streak>);
-
-impl Streaks {
-    fn find_streak(&self, bank: BankId) -> Option<&Streak> {
-        self.0.get(&bank)
-    }
-}
 
 impl StatePart for Streaks {
     fn compute_hash(&self) -> Hash {
@@ -35,28 +31,24 @@ impl Hashed<Streaks> {
     /// Whether `batch` has the signer of each of the debtor's batches that its history check lacks.
     pub fn covers_check(&self, batch: &Batch) -> bool {
         let (Some(signer), Some(check)) = (batch.signer, batch.history_check) else { return false };
-        self.find_streak(batch.debtor)
-            .is_some_and(|streak| streak.signer_id == signer.id && streak.start <= check.ledger_size)
+        self.0.get(&batch.debtor).is_none_or(|streak| {
+            check.ledger_size >= if streak.signer_id == Some(signer.id) { streak.start } else { streak.end }
+        })
     }
 
     pub fn check_batch(&self, batch: &Batch) -> Result<(), Error> {
         if batch.signer.is_some_and(|signer| signer.requires_streak) && !self.covers_check(batch) {
             return Err(ErrorCode::StaleHistoryCheck.with(
-                "signer.requires_streak is set, and the debtor has no streak of signer.id that starts by history_check.ledger_size",
+                "signer.requires_streak is set, and the debtor has a batch of another signer from history_check.ledger_size on",
             ));
         }
         Ok(())
     }
 
-    /// Changes the state only if the signer changes.
     pub fn record_batch(&mut self, batch: &Batch, position: u64) {
-        let signer_id = batch.signer.map(|signer| signer.id);
-        if signer_id != self.find_streak(batch.debtor).map(|streak| streak.signer_id) {
-            let Streaks(streaks) = self.edit_value();
-            match signer_id {
-                Some(signer_id) => streaks.insert(batch.debtor, Streak { signer_id, start: position }),
-                None => streaks.remove(&batch.debtor),
-            };
-        }
+        let (signer_id, streak) =
+            (batch.signer.map(|signer| signer.id), self.edit_value().0.entry(batch.debtor).or_default());
+        let start = if signer_id == streak.signer_id { streak.start } else { streak.end };
+        *streak = Streak { signer_id, start, end: position + 1 };
     }
 }

@@ -25,20 +25,20 @@ fn a_streak_ends_with_any_other_batch_of_its_debtor() {
     let mut fixture = Fixture::new(4, 1);
     // Each batch that is ordered takes the next position.
     for (debtor, signer_id, required_size, expected) in [
-        (0, Some(7), Some(0), false),
-        (0, Some(7), None, true),
         (0, Some(7), Some(0), true),
-        (0, Some(8), Some(2), false),
-        (1, Some(7), Some(2), false),
+        (0, Some(7), Some(0), true),
+        (0, Some(8), Some(1), false),
         (1, None, None, true),
+        (1, Some(7), Some(2), false),
         (0, Some(7), Some(1), true),
         (0, None, None, true),
-        (0, Some(7), Some(5), false),
+        (0, Some(7), Some(4), false),
+        (1, Some(7), Some(3), true),
         (0, Some(7), None, true),
         (0, Some(7), Some(4), false),
         (0, Some(7), Some(5), true),
-        (0, Some(8), None, true),
-        (0, Some(7), Some(6), false),
+        (0, Some(8), Some(8), true),
+        (0, Some(7), Some(8), false),
     ] {
         let result = fixture.submit_batch(build_signed(&fixture, debtor, signer_id, required_size));
         assert_eq!(result.is_ok(), expected, "{:?}", (fixture.ledger.get_size(), signer_id, required_size));

@@ -180,19 +180,21 @@ impl Reference {
         findings.record_if(self.is_allowance_used_up(debtor, time_ms), Event::AllowanceUsedUp);
         let is_due = batch.not_before_ms.is_none_or(|not_before_ms| not_before_ms <= time_ms);
         require!(findings, is_due, LedgerTime, "position {position} is ordered before its not_before_ms");
-        let signer_id = batch.signer.map(|signer| signer.id);
-        let (last_id, start) = self.streaks.entry(debtor).or_default();
-        let is_in_streak =
-            *last_id == signer_id && batch.history_check.is_some_and(|check| *start <= check.ledger_size);
+        let (signer_id, rule_set) = (batch.signer.map(|signer| signer.id), self.get_rule_set());
+        let (last_id, start, end) = self.streaks.entry(debtor).or_default();
+        if *last_id != signer_id {
+            (*last_id, *start) = (signer_id, *end);
+        }
+        if rule_set.has_streaks {
+            *end = position + 1;
+        }
+        let is_in_streak = batch.history_check.is_some_and(|check| *start <= check.ledger_size);
         require!(
             findings,
             is_in_streak || batch.signer.is_none_or(|signer| !signer.requires_streak),
             Admission,
             "position {position} requires a streak that has ended"
         );
-        if *last_id != signer_id {
-            (*last_id, *start) = (signer_id, position);
-        }
         self.use_transaction_ids(batch, result, is_in_streak && signer_id.is_some(), findings);
         if let Some(link) = batch.chain_link {
             let last_number = self.last_link_numbers.insert((debtor, link.is_urgent), link.number);

@@ -80,8 +80,8 @@ pub struct Reference {
     cancelled_batches: BTreeMap<(BankId, CancellationKey), Vec<CancelledBatch>>,
     /// By debtor and `ChainLink::is_urgent`.
     last_link_numbers: BTreeMap<(BankId, bool), u64>,
-    /// Each debtor's last batches with one signer: its id, and the position of the first.
-    streaks: BTreeMap<BankId, (Option<u64>, u64)>,
+    /// Each debtor's last batches with one signer: its id, the end of the earlier batches, and their own end.
+    streaks: BTreeMap<BankId, (Option<u64>, u64, u64)>,
     /// The ledger time at which rules 1 ended.
     upgrade_time_ms: u64,
     /// The times from which motions have turned ledger time back.

@@ -245,12 +245,13 @@ fn a_batch_that_requires_a_streak_follows_only_its_signer_since_its_check() {
     assert_eq!(pay_signed(&mut History::new(3), 7, None), [Rule::Admission]);
     let mut history = History::new(4);
     for (id, required_size, is_valid) in [
-        (7, Some(0), false),
         (7, Some(0), true),
-        (8, Some(2), false),
+        (7, Some(0), true),
+        (8, Some(1), false),
         (7, None, true),
         (7, Some(2), false),
         (7, Some(3), true),
+        (8, Some(6), true),
     ] {
         assert_eq!(
             pay_signed(&mut history, id, required_size).is_empty(),

@@ -189,7 +189,11 @@ async fn admit_payment(
         limits: Arc::clone(&token.limits),
         request: request.clone(),
     };
-    let new_payment = Arc::clone(&payment);
+    let (new_payment, capacity_error) = (Arc::clone(&payment), capacity.as_ref().err().cloned());
+    let queue_payment = move |stored| {
+        let reservation = capacity.expect("the terms allow a new payment");
+        reservation.submitter.track_payment(stored, expiry);
+    };
     // The callback also runs if the caller disconnects, so no journaled payment waits for a restart.
     let track = move |admission| {
         drop(request);
@@ -214,11 +218,11 @@ async fn admit_payment(
                 )));
             }
             Admission::Declined => {
-                return Err(capacity.and(held_capacity).expect_err("the terms forbade it"));
+                return Err(capacity_error.or(held_capacity.err()).expect("the terms forbade it"));
             }
             Admission::OverLimit(cause) => return Ok(AdmissionStep::OverLimit(cause)),
         };
         Ok(AdmissionStep::Tracked(TrackedPayment { payment, sequence, progress }))
     };
-    gateway.driver.journal.admit_payment(new_payment, terms, track).await?
+    gateway.driver.journal.admit_payment(new_payment, terms, queue_payment, track).await?
 }

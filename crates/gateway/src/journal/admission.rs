@@ -61,11 +61,13 @@ pub(crate) struct AdmissionTerms {
 
 impl Journal {
     /// Answers from the table if that needs no fresh history, and otherwise stores the payment if `terms`
-    /// allow that. `callback` runs in the order of acceptance.
+    /// allow that. `queue_payment` gets a new payment before its sync, so that its check can share that.
+    /// `callback` runs after the sync. Both run in the order of acceptance.
     pub(crate) async fn admit_payment<T: Send + 'static>(
         &self,
         payment: Arc<Payment>,
         terms: AdmissionTerms,
+        queue_payment: impl FnOnce(StoredPayment) + Send + 'static,
         callback: impl FnOnce(Admission) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let identity = payment.compute_identity();
@@ -75,7 +77,15 @@ impl Journal {
         let permit = semaphore.acquire_many_owned(weight as u32).await;
         let admit = move |records: Records| {
             drop(permit);
-            admit_payment(records, payment, &identity, new, terms)
+            let admission = admit_payment(records, payment, &identity, new, terms)?;
+            if let Admission::Accepted(StoredPayment { sequence, payment, .. }) = &admission {
+                queue_payment(StoredPayment {
+                    sequence: *sequence,
+                    payment: Arc::clone(payment),
+                    result: None,
+                });
+            }
+            Ok(admission)
         };
         self.database.run_with_callback(admit, callback).await
     }

@@ -128,7 +128,7 @@ async fn settle_payment(journal: &Journal, parser: &FileParser, number: u64, tem
             body: body.into(),
         },
     };
-    let admission = journal.admit_payment(Arc::clone(&payment), terms, std::convert::identity).await;
+    let admission = journal.admit_payment(Arc::clone(&payment), terms, drop, std::convert::identity).await;
     let Ok(Admission::Accepted(stored)) = admission else { panic!("payment {number} is not accepted") };
     let sequence = Some(stored.sequence);
     let attempt = Attempt {

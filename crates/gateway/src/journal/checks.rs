@@ -10,6 +10,7 @@ use meridel_types::{DAY_MS, Date, Error, Hash, LedgerCommitment};
 use super::{
     Journal,
     claims::{Claim, allocate_sequence, insert_claim, prepare_claim, record_declaration},
+    database::PendingSync,
     keys::Table,
     known::{IdClaim, KnownReader},
     payments::read_payment,
@@ -17,7 +18,7 @@ use super::{
     readings::verify_reading,
     records::Records,
     signatures::{SignedCopies, SignedTransactions, record_signature, remove_overtaken_signature},
-    streak::{Streak, find_streak},
+    streak::{Streak, read_last_batches},
     timing::{Timing, check_times},
     withdrawals::is_withdrawn,
 };
@@ -122,21 +123,21 @@ impl Journal {
     }
 
     /// Checks attempts that have a `streak`. Each gets its expiry if it is to be signed as a new payment. Any other
-    /// needs a fresh read and changes nothing, and so does every later one of its priority.
+    /// needs a fresh read and changes nothing, and so does every later one of its priority. It returns before
+    /// the sync, so that the next payments are checked meanwhile.
     pub(crate) async fn check_ordinary_payments(
         &self,
         attempts: &[Attempt],
-    ) -> Result<Vec<Option<u64>>, Error> {
+    ) -> Option<(Vec<Option<u64>>, PendingSync)> {
         let mut attempts = Vec::from_iter(
             attempts.iter().cloned().map(|attempt| PreparedAttempt::new(attempt, self.signer_id)),
         );
         let check = move |records: Records| {
-            let (streak, mut are_stopped) = (find_streak(records)?, [false; 2]);
+            let (last_batches, mut are_stopped) = (read_last_batches(records)?, [false; 2]);
             let check_attempt = |prepared: &mut PreparedAttempt| {
                 let is_stopped = &mut are_stopped[prepared.attempt.payment.priority as usize];
                 if !*is_stopped
-                    && streak.is_some()
-                    && streak == prepared.attempt.streak
+                    && prepared.attempt.streak.is_some_and(|streak| last_batches.continues_streak(streak))
                     && let (verdict @ Verdict::Sign { expires_at_ms }, additions) =
                         find_verdict(records, prepared)?
                     && additions.is_ordinary
@@ -149,7 +150,7 @@ impl Journal {
             };
             attempts.iter_mut().map(check_attempt).collect()
         };
-        self.database.run_operation(check).await
+        self.database.run_before_sync(check).await
     }
 }
 
@@ -310,7 +311,9 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
     let timing = check_times(payment, ledger_time_ms);
     let is_ordinary = matches!((&classification, &timing), (Classification::New, Timing::Due))
         && !may_settle
-        && message.similar_policy != SimilarPolicy::Allow;
+        && message.similar_policy != SimilarPolicy::Allow
+        // Only a fresh read shows the creditor's current access key.
+        && payment.delivery.is_none();
     let is_behind = matches!(classification, Classification::Behind(..));
     let is_conflict = matches!(classification, Classification::Conflict(_));
     let verdict = match (convert_classification(classification).filter(|_| is_decided || !may_settle), timing)

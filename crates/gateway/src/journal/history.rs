@@ -21,7 +21,7 @@ use super::{
     records::{Records, Trailing},
     retention::{RETENTION_MS, delete_delayed_records, delete_records},
     signatures::delete_signatures,
-    streak::{Streak, update_streak},
+    streak::{LastBatches, read_last_batches, update_last_batches},
     timing::MAX_HOLD_DAYS,
     withdrawals::{index_withdrawal, record_published_withdrawal},
 };
@@ -61,7 +61,7 @@ pub(super) struct ScanState {
     indexed: Option<LedgerCommitment>,
     first: Option<LedgerCommitment>,
     foreign_debit_count: u64,
-    streak: Option<Streak>,
+    last_batches: LastBatches,
 }
 
 impl Journal {
@@ -84,9 +84,9 @@ impl Journal {
         self.scans.borrow().foreign_debit_count
     }
 
-    /// Returns the bank's streak at the end of the last scan.
-    pub(crate) fn find_streak(&self) -> Option<Streak> {
-        self.scans.borrow().streak
+    /// Returns them as of the end of the last scan.
+    pub(crate) fn get_last_batches(&self) -> LastBatches {
+        self.scans.borrow().last_batches
     }
 
     /// Indexes the bank's entries at least up to the end of `ledger`, which must be verified.
@@ -95,7 +95,7 @@ impl Journal {
             scans.target = scans.target.filter(|target| target.size > ledger.size).or(Some(ledger))
         });
         let _guard = self.scan_lock.lock().await;
-        let ScanState { target, indexed, mut streak, .. } = *self.scans.borrow();
+        let ScanState { target, indexed, .. } = *self.scans.borrow();
         // A much earlier time follows a reset, which needs a scan even at the same size.
         if indexed.is_some_and(|indexed| {
             ledger.size <= indexed.size
@@ -106,9 +106,9 @@ impl Journal {
         let read = move |records: Records| {
             let progress = read_progress(records)?;
             let position = progress.cursor.map_or(ledger.size, |cursor| cursor.position);
-            Ok((progress, start_counting(records, position)?))
+            Ok((progress, start_counting(records, position)?, read_last_batches(records)?))
         };
-        let (progress, mut foreign_debit_count) = self.database.run_operation(read).await?;
+        let (progress, mut foreign_debit_count, mut last_batches) = self.database.run_operation(read).await?;
         let cursor = progress.cursor;
         if indexed.is_none() {
             self.check_ledger_size(&progress, ledger).await?;
@@ -153,13 +153,13 @@ impl Journal {
                     records.put_value(&Table::CursorRoot.build_key(&[]), &(position, root))
                 })?;
                 advance_cursor(records, position, ledger.time_ms)?;
-                Ok((count_foreign_debits(records, &debits)?, update_streak(records, &entries)?))
+                Ok((count_foreign_debits(records, &debits)?, update_last_batches(records, &entries)?))
             };
-            (foreign_debit_count, streak) = self.database.run_operation(record).await?;
+            (foreign_debit_count, last_batches) = self.database.run_operation(record).await?;
         }
         self.scans.send_modify(|scans| {
-            (scans.indexed, scans.foreign_debit_count, scans.streak) =
-                (Some(ledger), foreign_debit_count, streak)
+            (scans.indexed, scans.foreign_debit_count, scans.last_batches) =
+                (Some(ledger), foreign_debit_count, last_batches)
         });
         Ok(())
     }

@@ -80,7 +80,7 @@ pub(super) enum Table {
     Cancellations = 60,
     /// The `ForeignDebits`.
     ForeignDebits = 61,
-    /// The `StreakRecord` at the end of the last scan.
+    /// The `LastBatches` at the end of the last scan.
     Streak = 70,
     /// By token name: the day of its last new payment.
     LastUsageDay = 71,

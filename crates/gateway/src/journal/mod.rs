@@ -51,13 +51,14 @@ pub(crate) use self::{
     backup::{Staging, find_backup_time_s, measure_journal_bytes},
     cancellations::MissingRecord,
     checks::{Attempt, Delay, Verdict},
+    database::PendingSync,
     known::OrderedCopy,
     listing::{PageCursor, PaymentKind},
     lost_signatures::LedgerView,
     payments::{PendingPayment, StoredPayment},
     pending::Expiry,
     requests::PaymentRequest,
-    streak::Streak,
+    streak::{LastBatches, Streak},
     withdrawals::{Withdrawal, WithdrawnMessage},
 };
 pub use self::{backup::BackupSummary, database::DatabaseExit, locks::GatewayLock};

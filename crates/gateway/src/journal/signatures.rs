@@ -9,7 +9,7 @@ use super::{
     keys::Table,
     records::{Records, Trailing},
     retention::PRUNED_PER_OPERATION,
-    streak::{Streak, find_streak},
+    streak::{Streak, read_last_batches},
     withdrawals::read_min_check_size,
 };
 use crate::identity::{Digest, Identity};
@@ -69,8 +69,11 @@ pub(super) fn find_signature(records: Records, signed_hash: Hash) -> Result<Opti
     let (ledger_size, validity) = rest.map_or((0, None), |(ledger_size, validity)| (ledger_size, validity.0));
     let (streak, transactions) =
         validity.map_or((None, None), |validity| (validity.streak, validity.transactions));
-    let is_valid =
-        ledger_size >= read_min_check_size(records)? && (streak.is_none() || streak == find_streak(records)?);
+    let is_valid = ledger_size >= read_min_check_size(records)?
+        && match streak {
+            Some(streak) => read_last_batches(records)?.continues_streak(streak),
+            None => true,
+        };
     Ok(is_valid.then_some(SignedCopies { last_ms, ledger_size, streak, transactions }))
 }
 

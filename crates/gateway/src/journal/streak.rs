@@ -7,40 +7,53 @@ use meridel_types::Entry;
 
 use super::{keys::Table, records::Records};
 
+/// The batches that one signer has added, or may add, since the bank's last other batch.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Streak {
     pub signer_id: u64,
-    /// The position of its first entry that a scan has seen. So no two streaks are equal.
+    /// The position after the last other batch that a scan has seen. So each such batch changes it.
     pub start: u64,
 }
 
-/// The streak, and the end of the entries that it covers.
-type StreakRecord = (Option<Streak>, u64);
+/// The bank's last batches, as far as they have one signer or none.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LastBatches {
+    pub signer_id: Option<u64>,
+    start: u64,
+    /// The position after the last one.
+    end: u64,
+}
 
-fn read_record(records: Records) -> Result<StreakRecord> {
+impl LastBatches {
+    pub fn get_streak(self, signer_id: u64) -> Streak {
+        Streak { signer_id, start: if self.signer_id == Some(signer_id) { self.start } else { self.end } }
+    }
+
+    pub fn continues_streak(self, streak: Streak) -> bool {
+        self.get_streak(streak.signer_id) == streak
+    }
+}
+
+pub(super) fn read_last_batches(records: Records) -> Result<LastBatches> {
     Ok(records.find_value(&Table::Streak.build_key(&[]))?.unwrap_or_default())
 }
 
-pub(super) fn find_streak(records: Records) -> Result<Option<Streak>> {
-    Ok(read_record(records)?.0)
-}
-
-/// Applies the bank's `entries` of a scan, before which the index has no gap. Returns the streak.
-pub(super) fn update_streak(records: Records, entries: &[(u64, Entry)]) -> Result<Option<Streak>> {
-    let (mut streak, end) = read_record(records)?;
+/// Applies the bank's `entries` of a scan, before which the index has no gap.
+pub(super) fn update_last_batches(records: Records, entries: &[(u64, Entry)]) -> Result<LastBatches> {
+    let stored = read_last_batches(records)?;
+    let mut last = stored;
     // Another process may have scanned further, and a rebuild of the index starts over.
-    for (position, entry) in entries.iter().filter(|(position, _)| *position >= end) {
+    for (position, entry) in entries.iter().filter(|(position, _)| *position >= stored.end) {
         // A resolution is no batch of the bank, and ends no streak.
         let Some(batch) = entry.as_batch() else { continue };
         let signer_id = batch.signer.map(|signer| signer.id);
-        if signer_id != streak.map(|streak| streak.signer_id) {
-            streak = signer_id.map(|signer_id| Streak { signer_id, start: *position });
-        }
+        let start = if signer_id == last.signer_id { last.start } else { last.end };
+        last = LastBatches { signer_id, start, end: position + 1 };
     }
-    if let Some((position, _)) = entries.last().filter(|(position, _)| *position >= end) {
-        records.put_value(&Table::Streak.build_key(&[]), &(streak, position + 1))?;
+    if last.end > stored.end {
+        records.put_value(&Table::Streak.build_key(&[]), &last)?;
     }
-    Ok(streak)
+    Ok(last)
 }
 
 #[cfg(test)]
@@ -62,7 +75,8 @@ mod tests {
         ];
         let entries =
             Vec::from_iter(std::iter::zip(0.., bodies.map(|body| Entry { epoch: 0, time_ms: 0, body })));
-        let streak = run_with_records(|records| update_streak(records, &entries).unwrap());
-        assert_eq!(streak, Some(Streak { signer_id: 7, start: 0 }));
+        let streak =
+            run_with_records(|records| update_last_batches(records, &entries).unwrap().get_streak(7));
+        assert_eq!(streak, Streak { signer_id: 7, start: 0 });
     }
 }

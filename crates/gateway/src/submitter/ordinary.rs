@@ -11,9 +11,9 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::Submitter;
 use crate::{
-    journal::{Attempt, Streak, Verdict},
+    journal::{Attempt, LastBatches, Streak, Verdict},
     ledger_time::LedgerClock,
-    scheduler::Candidate,
+    scheduler::{Candidate, ChainConditions},
 };
 
 /// A read is in use for this long after its start.
@@ -36,18 +36,21 @@ pub(super) struct LastRead {
     read: Option<ReusableRead>,
     /// This process's streak at that read.
     streak: Option<Streak>,
-    /// When a round last found that its streak had ended, or that it had none since then.
+    /// Whether that streak has a batch.
+    has_own_batch: bool,
+    /// When a round last found a batch of another client.
     last_break: Option<Instant>,
 }
 
 impl LastRead {
-    pub fn replace(&mut self, read: ReusableRead, streak: Option<Streak>) {
-        if streak != self.streak && self.streak.is_some() || (streak.is_none() && self.last_break.is_some()) {
+    pub fn replace(&mut self, read: ReusableRead, last_batches: LastBatches, signer_id: u64) {
+        let streak = last_batches.get_streak(signer_id);
+        if self.streak.replace(streak).is_some_and(|previous| previous != streak) {
             self.last_break = Some(read.start);
         }
+        self.has_own_batch = last_batches.signer_id == Some(signer_id);
         // An HSM takes longer than a read, and its signature is recorded only once there is one.
-        (self.read, self.streak) =
-            (Some(read).filter(|read| matches!(*read.payment_key, KeyHandle::Memory(_))), streak);
+        self.read = Some(read).filter(|read| matches!(*read.payment_key, KeyHandle::Memory(_)));
     }
 
     pub fn discard(&mut self) {
@@ -100,6 +103,10 @@ impl Submitter {
         if self.reader.is_fenced() || self.reader.is_halted() || self.reader.get_time().is_ahead() {
             return None;
         }
+        // A gateway that has not paid since its start signs nothing into an outage, and keeps it withdrawable.
+        if !last_read.has_own_batch && !self.lock_queue().has_signed_payment() {
+            return None;
+        }
         let candidates =
             Some(self.lock_queue().list_ordinary_candidates()).filter(|candidates| !candidates.is_empty())?;
         let build_attempt = |Candidate { sequence, payment, acceptance, .. }: &Candidate| Attempt {
@@ -113,8 +120,8 @@ impl Submitter {
         };
         let attempts = Vec::from_iter(candidates.iter().map(build_attempt));
         // The next round reports a failure of the journal.
-        let mut expiries_ms =
-            self.driver.journal.check_ordinary_payments(&attempts).await.unwrap_or_default().into_iter();
+        let (expiries_ms, check_sync) = self.driver.journal.check_ordinary_payments(&attempts).await.unzip();
+        let mut expiries_ms = expiries_ms.into_iter().flatten();
         for (candidate, attempt) in std::iter::zip(&candidates, attempts) {
             let Some(expires_at_ms) = expiries_ms.next().flatten() else {
                 self.lock_queue().require_read(candidate.sequence);
@@ -127,7 +134,7 @@ impl Submitter {
                 candidate,
                 attempt,
                 Verdict::Sign { expires_at_ms },
-                conditions,
+                ChainConditions { check_sync: check_sync.clone(), ..conditions },
                 payment_key,
             ));
         }
@@ -137,7 +144,7 @@ impl Submitter {
 
 #[cfg(test)]
 mod tests {
-    use meridel_types::{Hash, testing::TestConsortium};
+    use meridel_types::{Hash, decode, encode, testing::TestConsortium};
 
     use super::*;
     use crate::ledger_time::LedgerTime;
@@ -154,24 +161,26 @@ mod tests {
             time_ms: 9,
             next_membership: None,
         };
-        // A streak is named by its start.
-        for (time_s, streak_start, expected) in [
-            (0, None, false),
-            (1, Some(1), true),
-            (2, Some(5), false),
-            (31, Some(5), false),
-            (32, Some(5), true),
-            (40, None, false),
-            (80, None, false),
-            (81, Some(9), false),
-            (110, Some(9), true),
+        // Each case has the signer of the bank's last batches, their start and their end.
+        for (time_s, last_batches, expected) in [
+            (0, (None, 0, 1), true),
+            (1, (Some(1), 1, 3), true),
+            (2, (Some(1), 5, 6), false),
+            (31, (Some(1), 5, 7), false),
+            (32, (Some(1), 5, 8), true),
+            (40, (None, 8, 9), false),
+            (60, (None, 8, 10), false),
+            (89, (Some(1), 10, 11), false),
+            (90, (Some(1), 10, 11), true),
+            (110, (Some(1), 10, 11), true),
         ] {
             let start = origin + Duration::from_secs(time_s);
             let clock = LedgerTime::default().record_read(9, 0, start);
-            let streak = streak_start.map(|start| Streak { signer_id: 1, start });
+            let last_batches = decode(&encode::<(Option<u64>, u64, u64)>(&last_batches)).unwrap();
             last_read.replace(
                 ReusableRead { start, ledger, clock, payment_key: Arc::clone(&payment_key) },
-                streak,
+                last_batches,
+                1,
             );
             assert_eq!(last_read.find_reusable(start).is_some(), expected, "{time_s} s");
             assert!(last_read.find_reusable(start + MAX_READ_AGE).is_none());

@@ -186,6 +186,8 @@ impl Submitter {
     ) -> Result<u64> {
         // The read is fresh only for the payments that were accepted before it.
         let start = Instant::now();
+        // The ledger's streaks lack the batches before version 4, so the read must follow that upgrade.
+        let has_streaks = self.client.get_rule_set().has_streaks;
         let LedgerRead { ledger, clock, payment_key, view, .. } =
             self.sign_during(last_read, self.reader.read_ledger()).await?;
         last_read.discard_if_later_than(ledger.time_ms);
@@ -209,12 +211,10 @@ impl Submitter {
         self.start_attempts(&candidates, ledger, &payment_key).await?;
         self.lock_queue().set_round_failure(None);
         self.has_completed_round.send_replace(true);
-        let streak = self
-            .driver
-            .journal
-            .find_streak()
-            .filter(|streak| streak.signer_id == self.driver.journal.get_signer_id());
-        last_read.replace(ReusableRead { start, ledger, clock, payment_key }, streak);
+        if has_streaks {
+            let (read, journal) = (ReusableRead { start, ledger, clock, payment_key }, &self.driver.journal);
+            last_read.replace(read, journal.get_last_batches(), journal.get_signer_id());
+        }
         Ok(ledger.time_ms)
     }
 
@@ -335,9 +335,12 @@ impl Submitter {
         attempt: &Attempt,
         verdict: Verdict,
         turn: SigningTurn,
-        ChainConditions { predecessor, link, abort_signal }: ChainConditions,
+        ChainConditions { predecessor, link, abort_signal, check_sync }: ChainConditions,
         (sequence, failure_count): (u64, u32),
     ) -> Option<PaymentResult> {
+        if let Some(sync) = check_sync {
+            sync.wait_until_durable().await.then_some(())?;
+        }
         let (predecessor, predecessor_progress) = predecessor.unzip();
         let sign = |batch| turn.sign_batch(Batch { predecessor, chain_link: link, ..batch });
         let send = |signed| async move {

@@ -6,7 +6,7 @@ use meridel_client::MAX_DELIVERED_FILE_BYTES;
 use meridel_keystore::KeyFile;
 use meridel_types::{BankId, KeyRole, MotionAction, ProvenKey, SignatureScheme};
 
-use crate::fixture::*;
+use crate::{fixture::*, reused_reads::start_streak};
 
 /// Replaces the access key of bank 1, and keeps the earlier one as `old.key`.
 fn replace_access_key(cluster: &Cluster) {
@@ -70,6 +70,7 @@ fn running_gateway_follows_the_creditors_new_key() {
     let cluster = Cluster::start();
     let (debtor, creditor) = (cluster.start_gateway(0), cluster.start_gateway(1));
     assert_eq!(debtor.post_json("deliver=true", &build_json("before", &[(0, 1)])).status, 200);
+    start_streak(&debtor, "streak");
     replace_access_key(&cluster);
     let payment = build_json("after", &[(0, 1), (0, 2)]);
     let position = debtor.post_json("deliver=true", &payment).to_json()["position"].as_u64().unwrap();

@@ -13,7 +13,7 @@ fn find_signer(gateway: &Gateway, batch_id: &str) -> Option<BatchSigner> {
 }
 
 /// Pays 1 cent at a time until a payment needs no fresh read. Returns their number.
-fn start_streak(gateway: &Gateway, id_prefix: &str) -> i64 {
+pub fn start_streak(gateway: &Gateway, id_prefix: &str) -> i64 {
     let count = Cell::new(0);
     wait_until(|| {
         let batch_id = format!("{id_prefix}-{}", count.replace(count.get() + 1));
@@ -110,4 +110,28 @@ fn concurrent_payments_stay_within_the_limits_of_the_backlog() {
         (accepted_count, &backlog["pending_transfers"], &backlog["held_transfers"]),
         (5, &6000.into(), &3000.into())
     );
+}
+
+/// The nodes are paused while both payments arrive, so one read precedes the second.
+#[apply(register_test!)]
+fn payment_behind_the_first_one_of_a_process_needs_no_read_of_its_own() {
+    let cluster = Cluster::start_at_noon();
+    cluster.submit_batch(cluster.build_batch("library", &[(0, 1)]));
+    // A read that takes over a second is not reused, so a loaded machine needs several attempts.
+    let count = Cell::new(0);
+    wait_until(|| {
+        let (gateway, number) = (cluster.start_gateway(0), count.replace(count.get() + 1));
+        wait_until(|| gateway.get_path("/healthz").status == 200);
+        let batch_ids = ["first", "second"].map(|name| format!("{name}-{number}"));
+        cluster.devnet.get_nodes().iter().for_each(|node| node.pause().unwrap());
+        for batch_id in &batch_ids {
+            assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(0, 1)])).status, 202);
+        }
+        cluster.devnet.get_nodes().iter().for_each(|node| node.resume().unwrap());
+        assert!(gateway.wait_for_position(&batch_ids[0]) < gateway.wait_for_position(&batch_ids[1]));
+        let [first, second] =
+            batch_ids.map(|batch_id| find_signer(&gateway, &batch_id).unwrap().requires_streak);
+        assert!(!first, "the first payment has a fresh read");
+        second
+    });
 }

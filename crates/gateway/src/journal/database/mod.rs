@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use meridel_types::{Error, ErrorCode};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 pub(super) use self::{commit_counter::CommitCounter, opening::DAMAGE_SETTINGS};
 use self::{
@@ -63,6 +63,17 @@ pub(super) struct Database(Arc<Handle>);
 /// error, since nothing is known about a disk after damage or a failed write.
 pub type DatabaseExit = oneshot::Receiver<Result<()>>;
 
+/// The sync of an operation that has run, and of all earlier ones.
+#[derive(Clone)]
+pub(crate) struct PendingSync(watch::Receiver<bool>);
+
+impl PendingSync {
+    /// Returns false if the journal has failed.
+    pub async fn wait_until_durable(mut self) -> bool {
+        self.0.wait_for(|&is_durable| is_durable).await.is_ok()
+    }
+}
+
 /// What `initialize` learns about the file.
 pub(super) struct StoredJournal {
     /// 0 for a new file.
@@ -104,6 +115,19 @@ impl Database {
         operation: F,
     ) -> impl Future<Output = Result<T, Error>> + use<T, F> {
         self.run_with_callback(operation, std::convert::identity)
+    }
+
+    /// Returns as soon as the operation has run, or `None` if the journal is locked or has failed.
+    pub async fn run_before_sync<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(Records) -> Result<T> + Send + 'static,
+    ) -> Option<(T, PendingSync)> {
+        let ((value_sender, value), (sync_sender, sync)) = (oneshot::channel(), watch::channel(false));
+        let _ = self.0.0.send(Message::Operation(Box::new(move |records| {
+            let _ = value_sender.send(operation(records)?);
+            Ok(Box::new(move || _ = sync_sender.send(true)))
+        })));
+        Some((value.await.ok()?, PendingSync(sync)))
     }
 
     /// Like [`Self::run_operation`]. Callbacks run after the sync, in the order of their
