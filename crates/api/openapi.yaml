@@ -677,6 +677,7 @@ components:
     Addresses:
       type: object
       additionalProperties: false
+      description: Each is `host:port`. All are empty for a member without a node.
       required: [peer, stream, http]
       properties:
         peer: { type: string }

@@ -36,7 +36,7 @@ const ACTION_FORMATTERS = {
   replace_voting_key_in_epoch: ({ bank }) => `replace the voting key of ${bank}`,
   replace_key: ({ bank, role }) => `replace the ${role} key of ${bank}`,
   change_addresses: ({ bank, addresses: { peer, stream, http } }) =>
-    `change the addresses of ${bank} to peer ${peer}, stream ${stream}, http ${http}`,
+    `change the addresses of ${bank} to ${peer ? `peer ${peer}, stream ${stream}, http ${http}` : "no node"}`,
   fund: ({ bank, currency, amount }) =>
     amount.startsWith("-")
       ? `withdraw ${formatAmount(amount.slice(1), currency)} from ${bank}`

@@ -51,7 +51,12 @@ function renderUnavailableVoters({ unavailable_voters, problems }) {
 export function renderMembers(overview, history, selectedBank) {
   const { status } = overview;
   renderUnavailableVoters(overview);
-  const members = [status, ...status.peers].sort((left, right) => left.bank.localeCompare(right.bank));
+  // Thousands of members can have no node, so only the frozen and suspended ones get a tile.
+  const nodes = [status, ...status.peers];
+  const banksWithNodes = new Set(nodes.map(({ bank }) => bank));
+  const otherBanks = Object.keys(overview.restricted_members).filter((bank) => !banksWithNodes.has(bank));
+  const others = otherBanks.map((bank) => ({ bank, is_voter: false, state: "no_node" }));
+  const members = [...nodes, ...others].sort((left, right) => left.bank.localeCompare(right.bank));
   const items = members.map((member) => {
     const { tone, lines } = describeMember(member, overview, history);
     const spans = lines.map((line) => createElement("span", "", line));

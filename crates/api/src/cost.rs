@@ -11,7 +11,7 @@ use crate::metrics::RequestKind;
 
 /// Paths, headers and the state summary of a read, or the counters of a status.
 const SMALL_RESPONSE_BYTES: usize = 4096;
-/// A voter's signature in a certificate, or its line in a status.
+/// A voter's signature in a certificate, or a member's line in a status.
 const BYTES_PER_MEMBER: usize = 64;
 const BYTES_PER_ACCOUNT: usize = 32;
 pub(crate) const STORAGE_RESPONSE_BYTES: usize = 1 << 20;
@@ -33,16 +33,23 @@ pub(crate) const SIGNATURE_CHECK_TIME: Duration = Duration::from_millis(3);
 pub(crate) struct ResponseSizes {
     currency_count: usize,
     member_count: AtomicUsize,
+    node_count: AtomicUsize,
     member_list_bytes: AtomicUsize,
 }
 
 impl ResponseSizes {
     pub(crate) fn new(genesis: &Genesis) -> Self {
-        Self { currency_count: genesis.currencies.len(), member_count: 0.into(), member_list_bytes: 0.into() }
+        Self {
+            currency_count: genesis.currencies.len(),
+            member_count: 0.into(),
+            node_count: 0.into(),
+            member_list_bytes: 0.into(),
+        }
     }
 
     pub(crate) fn set_members(&self, members: &[MemberRecord]) {
         self.member_count.store(members.len(), Relaxed);
+        self.node_count.store(members.iter().filter(|record| record.member.has_node()).count(), Relaxed);
         // A decoded record is its fixed part and, at most, its encoded length on the heap.
         self.member_list_bytes
             .store(size_of_val(members) + borsh::object_length(members).unwrap_or(0), Relaxed);
@@ -51,7 +58,9 @@ impl ResponseSizes {
     /// Returns the bytes to reserve before the node builds the response. A submission's receipt is
     /// about as large as the submission, which is already counted.
     pub(crate) fn estimate_bytes(&self, request: &Request) -> usize {
-        let small_bytes = SMALL_RESPONSE_BYTES + BYTES_PER_MEMBER * self.member_count.load(Relaxed);
+        let count =
+            if matches!(request, Request::GetNodeStatus) { &self.member_count } else { &self.node_count };
+        let small_bytes = SMALL_RESPONSE_BYTES + BYTES_PER_MEMBER * count.load(Relaxed);
         match request {
             Request::Submit(_) => 0,
             Request::Read(query) => {

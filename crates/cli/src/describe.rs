@@ -56,8 +56,8 @@ pub fn describe_status(status: &LedgerStatus) -> String {
     )
 }
 
-fn describe_addresses(Addresses { peer, stream, http }: &Addresses) -> String {
-    format!("peer {peer}, stream {stream}, http {http}")
+fn describe_addresses(addresses @ Addresses { peer, stream, http }: &Addresses) -> String {
+    if addresses.has_node() { format!("peer {peer}, stream {stream}, http {http}") } else { "no node".into() }
 }
 
 /// The fingerprint covers every key, address and alias.

@@ -223,7 +223,11 @@ async fn check_cluster(checks: &mut Checks, client: &Client, is_standby: bool) -
     let newest_epoch = claimed_epochs.fold(client.get_verifier().get_newest_epoch(), u64::max);
     let offsets =
         Vec::from_iter(probes.into_iter().map(|(bank, probe)| (bank, probe.map(|(_, offset_ms)| offset_ms))));
+    let members = client.get_verifier().get_member_list();
+    let has_node =
+        members.members.iter().all(|record| record.member.bank != own_bank || record.member.has_node());
     if !is_standby
+        && has_node
         && let Some(mut status) =
             checks.add_step("own_node", probe_node(client, own_bank).await, check_own_node)
     {

@@ -10,7 +10,7 @@ use meridel_keystore::{
     get_role_name, read_genesis, read_member, read_node_keys, write_member,
 };
 use meridel_node::NodeConfig;
-use meridel_types::{Addresses, BankId, Hash, KeyRole, Member, MemberSecrets, SignatureScheme};
+use meridel_types::{Addresses, BankId, Genesis, Hash, KeyRole, Member, MemberSecrets, SignatureScheme};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -39,8 +39,11 @@ pub enum KeysCommand {
 #[derive(Args)]
 pub struct AddressArguments {
     /// The host name or IP address at which other banks reach the node
-    #[arg(long)]
-    host: String,
+    #[arg(long, required_unless_present = "no_node")]
+    host: Option<String>,
+    /// The bank has no vote and runs no node. It pays and reads through other members' nodes
+    #[arg(long, conflicts_with_all = ["host", "base_port"])]
+    no_node: bool,
     /// The peer port. The stream and HTTP ports are the next two
     #[arg(long, value_name = "PORT", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..=65_533))]
     base_port: u16,
@@ -144,7 +147,8 @@ pub fn compute_fingerprint(member: &Member) -> Hash {
 
 impl AddressArguments {
     pub fn build_addresses(&self) -> Result<Addresses> {
-        let host = match self.host.trim_matches(['[', ']']) {
+        let Some(host) = &self.host else { return Ok(Addresses::default()) };
+        let host = match host.trim_matches(['[', ']']) {
             "localhost" => "127.0.0.1".into(),
             host if host.parse::<std::net::Ipv6Addr>().is_ok() => format!("[{host}]"),
             host => {
@@ -229,6 +233,44 @@ pub fn read_public_key_file(path: &Path) -> Result<(BankId, NewKey)> {
     Ok((file.bank, file.key))
 }
 
+fn copy_genesis(directory: &Path, genesis: &Genesis) -> Result<()> {
+    let copy_path = directory.join(GENESIS_FILE_NAME);
+    if !read_genesis(&copy_path).is_ok_and(|copy| copy == *genesis) {
+        meridel_keystore::write_genesis(&copy_path, genesis)?;
+    }
+    Ok(())
+}
+
+fn append_time_zone(config_path: &Path, zone: Option<&BusinessTimeZone>) -> Result<()> {
+    let Some(zone) = zone else { return Ok(()) };
+    let text = std::fs::read_to_string(config_path)? + &format!("business_time_zone = \"{zone}\"\n");
+    Ok(meridel_keystore::replace_public_file(config_path, text.as_bytes())?)
+}
+
+/// Writes the client.toml of a bank without a node.
+fn initialize_client(
+    directory: &Path,
+    genesis: &Genesis,
+    bank: BankId,
+    zone: Option<BusinessTimeZone>,
+    output: &Output,
+) -> Result<()> {
+    let config_path = directory.join("client.toml");
+    ensure!(!config_path.exists(), "{} already exists and is not overwritten", config_path.display());
+    copy_genesis(directory, genesis)?;
+    let config = meridel_devnet::format_client_config(bank, Path::new(GENESIS_FILE_NAME), false)?;
+    meridel_keystore::create_public_file(&config_path, config.as_bytes())?;
+    append_time_zone(&config_path, zone.as_ref())?;
+    let result = json!({ "bank": bank, "chain_id": genesis.compute_chain_id(), "in_genesis": false });
+    output.print_result(&result, || {
+        format!(
+            "initialised {bank} without a node: a motion must register it\nbusiness_time_zone in {}: {}",
+            config_path.display(),
+            zone.unwrap_or_default()
+        )
+    })
+}
+
 pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> {
     let InitArguments { directory, genesis: genesis_path, fingerprint, business_time_zone } = arguments;
     let (genesis, member) = (read_genesis(&genesis_path)?, read_member(&directory.join(MEMBER_FILE_NAME))?);
@@ -250,6 +292,9 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
         transport_key == member.transport_key.key,
         "the transport key is not the one in {MEMBER_FILE_NAME}"
     );
+    if !member.has_node() {
+        return initialize_client(&directory, &genesis, bank, business_time_zone, output);
+    }
     let config_path = directory.join("node.toml");
     if config_path.exists() {
         // An earlier release left no record, and the operator may delete the configuration next.
@@ -265,10 +310,7 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
     }
     let founding_record = FoundingRecord::new(&key_directory, bank, chain_id);
     founding_record.require_absent()?;
-    let copy_path = directory.join(GENESIS_FILE_NAME);
-    if !read_genesis(&copy_path).is_ok_and(|copy| copy == genesis) {
-        meridel_keystore::write_genesis(&copy_path, &genesis)?;
-    }
+    copy_genesis(&directory, &genesis)?;
     let template = NodeConfig::new(bank, GENESIS_FILE_NAME);
     meridel_devnet::initialize_bank_directory(
         &directory,
@@ -279,11 +321,7 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
     )
     .with_context(|| format!("cannot initialise {}", directory.display()))?;
     let client_config_path = directory.join("client.toml");
-    if let Some(zone) = &business_time_zone {
-        let text =
-            std::fs::read_to_string(&client_config_path)? + &format!("business_time_zone = \"{zone}\"\n");
-        meridel_keystore::replace_public_file(&client_config_path, text.as_bytes())?;
-    }
+    append_time_zone(&client_config_path, business_time_zone.as_ref())?;
     // The record follows the files, so that a failure to write them does not use up the chain id.
     founding_record
         .write_all()

@@ -89,7 +89,12 @@ fn format_bootstrap_sections(members: &[MemberRecord], epoch: u64) -> String {
             member.transport_key.key
         )
     };
-    members.iter().map(format_section).collect::<Vec<_>>().join("\n")
+    members
+        .iter()
+        .filter(|record| record.member.has_node())
+        .map(format_section)
+        .collect::<Vec<_>>()
+        .join("\n")
 }
 
 pub async fn show_members(arguments: MembersArguments, output: &Output) -> Result<()> {

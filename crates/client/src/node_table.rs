@@ -98,11 +98,12 @@ impl NodeTable {
     }
 
     /// Starts at the own bank and wraps around, so that the clients of different banks fail over
-    /// to different nodes. Members without a vote come last.
+    /// to different nodes. Members without a vote come last. Banks without a node start at different ones.
     fn order_members(&self, members: &[MemberRecord]) -> Vec<NodeEndpoint> {
-        let mut records: Vec<_> = members.iter().collect();
-        records
-            .rotate_left(members.iter().position(|record| record.member.bank == self.own_bank).unwrap_or(0));
+        let mut records = Vec::from_iter(members.iter().filter(|record| record.member.has_node()));
+        let own_index = records.iter().position(|record| record.member.bank == self.own_bank);
+        let first_index = own_index.unwrap_or_else(|| self.own_bank.select_index(records.len()));
+        records.rotate_left(first_index);
         records.sort_by_key(|record| {
             record.member.bank != self.own_bank && record.status != MemberStatus::Voter
         });

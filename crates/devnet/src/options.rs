@@ -5,7 +5,7 @@ use meridel_node::LogConfig;
 use meridel_replica::Settings;
 use meridel_storage::StoreOptions;
 use meridel_types::{
-    BankId, CurrencyDefinition, GENESIS_VERSION, Genesis, GenesisAccount, MAX_MEMBER_COUNT, Member,
+    BankId, CurrencyDefinition, GENESIS_VERSION, Genesis, GenesisAccount, MAX_VOTER_COUNT, Member,
     SignatureScheme, compute_default_fault_bound, compute_required_voter_count,
 };
 
@@ -69,8 +69,8 @@ impl DevnetOptions {
         let (voter_count, fault_bound) = (self.voter_count, self.get_fault_bound());
         let required_count = compute_required_voter_count(fault_bound);
         ensure!(
-            (required_count..=MAX_MEMBER_COUNT).contains(&voter_count),
-            "fault bound {fault_bound} needs {required_count} (3f + 1) to {MAX_MEMBER_COUNT} voters, found {voter_count}"
+            (required_count..=MAX_VOTER_COUNT).contains(&voter_count),
+            "fault bound {fault_bound} needs {required_count} (3f + 1) to {MAX_VOTER_COUNT} voters, found {voter_count}"
         );
         Ok(())
     }

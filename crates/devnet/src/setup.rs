@@ -67,7 +67,7 @@ pub fn initialize_bank_directory(
     let config_path = directory.join("node.toml");
     ensure!(!config_path.exists(), "{} already exists and is not overwritten", config_path.display());
     let config = build_node_config(member, genesis_path, template)?;
-    let client_config = format_client_config(member.bank, genesis_path)?;
+    let client_config = format_client_config(member.bank, genesis_path, true)?;
     let token_path = directory.join(&config.key_directory).join(OPERATOR_TOKEN_FILE_NAME);
     let (client_config_path, mut created_paths) = (directory.join("client.toml"), Vec::new());
     let mut create_files = || {
@@ -99,14 +99,20 @@ fn build_node_config(member: &Member, genesis_path: &Path, template: &NodeConfig
     Ok(config)
 }
 
-fn format_client_config(bank: BankId, genesis_path: &Path) -> Result<String> {
+/// Returns the text of a client.toml beside the bank's `keys` directory.
+pub fn format_client_config(bank: BankId, genesis_path: &Path, has_node: bool) -> Result<String> {
+    let token_line = if has_node {
+        format!("operator_token = \"keys/{OPERATOR_TOKEN_FILE_NAME}\"\n")
+    } else {
+        String::new()
+    };
     let genesis_path = toml::Value::try_from(genesis_path)?;
     Ok(format!(
         "genesis = {genesis_path}\n\
          bank = \"{bank}\"\n\
          payment_key = \"keys/payment.key\"\n\
          access_key = \"keys/access.key\"\n\
-         operator_token = \"keys/{OPERATOR_TOKEN_FILE_NAME}\"\n\
+         {token_line}\
          state_directory = \"client-state\"\n"
     ))
 }

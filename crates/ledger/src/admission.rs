@@ -3,7 +3,7 @@
 use meridel_types::{
     Approval, BankId, BatchKey, BatchRecord, DELETED_MOTION_MESSAGE, Date, DismissalReason,
     EquivocationProof, Error, ErrorCode, ExclusionCause, Hash, HistoryCheck, Item, KeyRole, MAX_AMOUNT,
-    MAX_MEMBER_COUNT, MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS, MOTION_VERSION, MemberStatus, Motion,
+    MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS, MAX_VOTER_COUNT, MOTION_VERSION, MemberStatus, Motion,
     MotionAction, SignatureScheme, SignedBatch, SignedMotion, VotingKey, list_related_transaction_keys,
 };
 
@@ -56,9 +56,9 @@ fn require(condition: bool, code: ErrorCode, build_message: impl FnOnce() -> Str
 
 fn check_approval_order(approvals: &[Approval]) -> Result<(), Error> {
     let is_canonical =
-        approvals.len() <= MAX_MEMBER_COUNT && approvals.is_sorted_by(|left, right| left.bank < right.bank);
+        approvals.len() <= MAX_VOTER_COUNT && approvals.is_sorted_by(|left, right| left.bank < right.bank);
     require(is_canonical, ErrorCode::InvalidMotion, || {
-        format!("approvals must be strictly ascending by bank, and at most {MAX_MEMBER_COUNT}")
+        format!("approvals must be strictly ascending by bank, and at most {MAX_VOTER_COUNT}")
     })
 }
 
@@ -89,7 +89,8 @@ pub fn validate_motion(motion: &Motion, scheme: SignatureScheme) -> Result<(), E
                 format!("to_ms is {to_ms}, expected a time before from_ms, which is {from_ms}")
             })
         }
-        MotionAction::Register { member } | MotionAction::Admit { member } => member.verify(scheme),
+        MotionAction::Register { member } => member.verify(scheme),
+        MotionAction::Admit { member } => member.verify_voter(scheme),
         MotionAction::Readmit { bank, voting_key }
         | MotionAction::ReplaceVotingKey { bank, voting_key }
         | MotionAction::ReplaceVotingKeyInEpoch { bank, voting_key, .. } => voting_key.verify(*bank, scheme),

@@ -1,6 +1,9 @@
 //! The members, exclusions and the halt. See docs/membership.md; tested in tests/governance.rs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
@@ -20,11 +23,12 @@ pub(crate) struct Governance {
     /// Copied from genesis. Nothing writes it.
     fault_bound: u16,
     /// In order of registration. No member is ever removed, so indexes are stable.
-    pub members: Vec<MemberRecord>,
+    /// Shared, like `used_keys`, because most motions change neither.
+    pub members: Arc<Vec<MemberRecord>>,
     /// The voters of the next epoch. They differ from those in force only while `is_closing`.
     pub voters: Vec<Voter>,
     /// The hashes of all keys ever registered.
-    pub used_keys: BTreeSet<Hash>,
+    pub used_keys: Arc<BTreeSet<Hash>>,
     /// Includes every executed motion that had not expired when the last one executed.
     pub executed_motions: BTreeMap<Hash, ExecutedMotion>,
     /// The ledger is halted while there is one.
@@ -41,12 +45,14 @@ impl Governance {
         let members = genesis.members.iter();
         Self {
             fault_bound: genesis.fault_bound,
-            members: members
-                .clone()
-                .map(|member| MemberRecord { member: member.clone(), status: MemberStatus::Voter })
-                .collect(),
+            members: Arc::new(
+                members
+                    .clone()
+                    .map(|member| MemberRecord { member: member.clone(), status: MemberStatus::Voter })
+                    .collect(),
+            ),
             voters: membership.get_voters().copied().collect(),
-            used_keys: members.flat_map(|member| member.get_key_bytes().map(hash_key)).collect(),
+            used_keys: Arc::new(members.flat_map(|member| member.get_key_bytes().map(hash_key)).collect()),
             executed_motions: BTreeMap::new(),
             refusals: Vec::new(),
             is_closing: false,
@@ -66,6 +72,10 @@ impl Governance {
 
     pub fn find_member_index(&self, bank: BankId) -> Option<usize> {
         self.members.iter().position(|record| record.member.bank == bank)
+    }
+
+    pub fn edit_members(&mut self) -> &mut Vec<MemberRecord> {
+        Arc::make_mut(&mut self.members)
     }
 
     pub fn find_refusal(&self, bank: BankId) -> Option<&Refusal> {
@@ -119,14 +129,14 @@ impl Governance {
     fn remove_voter(&mut self, bank: BankId, position: u64) {
         self.voters.retain(|voter| voter.bank != bank);
         if let Some(index) = self.find_member_index(bank) {
-            self.members[index].status = MemberStatus::Excluded { position };
+            self.edit_members()[index].status = MemberStatus::Excluded { position };
         }
         self.is_closing = true;
     }
 
     /// Makes the member the last voter, under the voting key in its record.
     pub fn append_voter(&mut self, member_index: usize) {
-        let MemberRecord { member, status } = &mut self.members[member_index];
+        let MemberRecord { member, status } = &mut Arc::make_mut(&mut self.members)[member_index];
         *status = MemberStatus::Voter;
         self.voters.retain(|voter| voter.bank != member.bank);
         self.voters.push(Voter { bank: member.bank, key: member.voting_key.key });

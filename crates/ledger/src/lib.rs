@@ -15,6 +15,7 @@ mod governance;
 mod hashed;
 mod index;
 mod journals;
+mod member_directory;
 mod motions;
 mod policy;
 mod rules;

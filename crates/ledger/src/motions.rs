@@ -1,10 +1,12 @@
 //! The effect of each kind of motion. A rejected motion changes nothing.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
+use borsh::BorshSerialize;
 use meridel_types::{
-    BankId, Controls, Currency, Decision, ExclusionCause, Genesis, KeyRole, MAX_MEMBER_COUNT, Member,
-    MemberRecord, MemberStatus, MotionAction, MotionRejection, ProvenVotingKey, RuleSet, VotingKey,
+    BankId, Controls, Currency, Decision, ExclusionCause, Genesis, KeyRole, MAX_MEMBER_LIST_BYTES,
+    MAX_VOTER_COUNT, Member, MemberRecord, MemberStatus, MotionAction, MotionRejection, ProvenVotingKey,
+    RuleSet, VotingKey,
 };
 
 use crate::{
@@ -65,6 +67,8 @@ impl MotionExecutor<'_> {
             }
             MotionAction::ChangeAddresses { bank, addresses } => {
                 let index = self.find_member(*bank)?;
+                require(addresses.has_node() || self.is_observer(index), MotionRejection::AlreadyAVoter)?;
+                self.require_list_capacity(addresses)?;
                 self.edit_member(index).addresses = addresses.clone();
             }
             &MotionAction::Fund { bank, currency, amount } => {
@@ -130,14 +134,14 @@ impl MotionExecutor<'_> {
     /// Every change of a member closes the epoch, so keys and addresses are constant within one.
     fn edit_member(&mut self, index: usize) -> &mut Member {
         self.governance.is_closing = true;
-        &mut self.governance.members[index].member
+        &mut self.governance.edit_members()[index].member
     }
 
     fn reserve_keys<'k>(&mut self, keys: impl IntoIterator<Item = &'k [u8]>) -> Result<(), MotionRejection> {
         let mut hashes = BTreeSet::new();
         let is_new = |hash| !self.governance.used_keys.contains(&hash) && hashes.insert(hash);
         require(keys.into_iter().map(hash_key).all(is_new), MotionRejection::KeyAlreadyUsed)?;
-        self.governance.used_keys.extend(hashes);
+        Arc::make_mut(&mut self.governance.used_keys).extend(hashes);
         Ok(())
     }
 
@@ -173,21 +177,37 @@ impl MotionExecutor<'_> {
         Ok(())
     }
 
+    fn require_list_capacity(&self, addition: &impl BorshSerialize) -> Result<(), MotionRejection> {
+        let byte_count = borsh::object_length(&(&self.governance.members, addition));
+        require(byte_count.is_ok_and(|count| count < MAX_MEMBER_LIST_BYTES), MotionRejection::TooManyMembers)
+    }
+
+    /// Only the newest rules have enough members to reach this limit.
+    fn require_voter_capacity(&self, bank: BankId) -> Result<(), MotionRejection> {
+        let voters = &self.governance.voters;
+        let has_capacity = voters.len() < MAX_VOTER_COUNT || voters.iter().any(|voter| voter.bank == bank);
+        require(has_capacity, MotionRejection::TooManyMembers)
+    }
+
     fn register_member(&mut self, member: &Member) -> Result<usize, MotionRejection> {
         let members = &self.governance.members;
         let index = members.len();
         require(self.find_member(member.bank).is_err(), MotionRejection::AlreadyAMember)?;
-        require(index < MAX_MEMBER_COUNT, MotionRejection::TooManyMembers)?;
+        require(index < self.rule_set.max_member_count, MotionRejection::TooManyMembers)?;
+        self.require_list_capacity(member)?;
         let mut aliases: BTreeSet<_> = members.iter().flat_map(|record| &record.member.aliases).collect();
         require(member.aliases.iter().all(|alias| aliases.insert(alias)), MotionRejection::AliasAlreadyUsed)?;
         self.reserve_keys(member.get_key_bytes())?;
-        self.governance.members.push(MemberRecord { member: member.clone(), status: MemberStatus::Observer });
+        self.governance
+            .edit_members()
+            .push(MemberRecord { member: member.clone(), status: MemberStatus::Observer });
         self.governance.is_closing = true;
         self.accounts.add_member(member.bank);
         Ok(index)
     }
 
     fn admit_member(&mut self, member: &Member) -> Result<(), MotionRejection> {
+        self.require_voter_capacity(member.bank)?;
         // Motions may have replaced keys or addresses since the registration. The record in force stays.
         let has_registered_keys =
             member.get_key_bytes().all(|key| self.governance.used_keys.contains(&hash_key(key)));
@@ -204,12 +224,17 @@ impl MotionExecutor<'_> {
             Some(index) => index,
             None => self.register_member(member)?,
         };
+        if !self.governance.members[index].member.has_node() {
+            self.require_list_capacity(&member.addresses)?;
+            self.edit_member(index).addresses = member.addresses.clone();
+        }
         self.governance.append_voter(index);
         Ok(())
     }
 
     fn readmit_member(&mut self, bank: BankId, voting_key: &ProvenVotingKey) -> Result<(), MotionRejection> {
         let index = self.find_member(bank)?;
+        self.require_voter_capacity(bank)?;
         match self.governance.members[index].status {
             MemberStatus::Voter if self.governance.find_refusal(bank).is_none() => {
                 return Err(MotionRejection::AlreadyAVoter);
@@ -253,5 +278,63 @@ impl MotionExecutor<'_> {
         self.policy.next_time_ms = Some(to_ms);
         self.governance.is_closing = true;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridel_types::{
+        SignatureScheme,
+        testing::{TestConsortium, build_test_member, derive_secrets},
+    };
+
+    use super::*;
+
+    /// Applies `build_action` to a new member, in a ledger that copies of its first member fill to these counts.
+    fn apply_action(
+        version: u8,
+        (member_count, voter_count, alias_count): (usize, usize, usize),
+        build_action: fn(Box<Member>) -> MotionAction,
+    ) -> Result<Decision, MotionRejection> {
+        let genesis = TestConsortium::new(4, 1).genesis;
+        let mut governance = Governance::new(&genesis, &genesis.build_membership().unwrap());
+        let mut record = governance.members[0].clone();
+        record.member.aliases = vec!["a".repeat(70); alias_count];
+        governance.edit_members().resize(member_count, record);
+        governance.voters.resize(voter_count, governance.voters[0]);
+        let executor = MotionExecutor {
+            genesis: &genesis,
+            governance: &mut governance,
+            policy: &mut Policy::default(),
+            accounts: &mut Accounts::default(),
+            position: 0,
+            epoch: 0,
+            time_ms: 0,
+            rule_set: RuleSet::from_version(version),
+        };
+        let member = build_test_member(&derive_secrets(4, 0, SignatureScheme::Ed25519));
+        executor.apply_action(&build_action(Box::new(member)))
+    }
+
+    #[test]
+    fn members_voters_and_the_bytes_of_their_list_are_limited() {
+        let register: fn(_) -> _ = |member| MotionAction::Register { member };
+        let admit: fn(_) -> _ = |member| MotionAction::Admit { member };
+        for (version, counts, build_action, is_applied) in [
+            (3, (4_095, 4, 16), register, true),
+            (3, (4_096, 4, 0), register, false),
+            (4, (9_999, 4_096, 0), register, true),
+            (4, (10_000, 4, 0), register, false),
+            (4, (9_000, 4, 16), register, false),
+            (4, (5_000, 4_095, 0), admit, true),
+            (4, (5_000, 4_096, 0), admit, false),
+        ] {
+            let expected_rejection = (!is_applied).then_some(MotionRejection::TooManyMembers);
+            assert_eq!(
+                apply_action(version, counts, build_action).err(),
+                expected_rejection,
+                "{version} {counts:?}"
+            );
+        }
     }
 }

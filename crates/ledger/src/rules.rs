@@ -285,7 +285,11 @@ fn is_item_supported(rule_set: RuleSet, item: &Item) -> bool {
                         && batch.history_check.is_none()))
         }
         Item::Proof(_) => true,
-        Item::Motion(signed) => match signed.motion.action {
+        Item::Motion(signed) => match &signed.motion.action {
+            MotionAction::Register { member } if !member.has_node() => rule_set.has_members_without_nodes,
+            MotionAction::ChangeAddresses { addresses, .. } if !addresses.has_node() => {
+                rule_set.has_members_without_nodes
+            }
             MotionAction::Freeze { .. }
             | MotionAction::Unfreeze { .. }
             | MotionAction::Suspend { .. }

@@ -1,19 +1,22 @@
 //! The ledger after one block, and the hashes that certify it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
 use meridel_types::{
     Allowance, BankAccounts, BankId, Controls, Error, ErrorCode, Genesis, Halt, Hash, LeafPath,
-    LedgerCommitment, MemberRecord, MemberStatus, Membership, MembershipDelta, PreparedKey, PublicKey,
-    QueuedTransfer, StateSummary, Voter, compute_members_hash, merkle::Frontier,
+    LedgerCommitment, MemberRecord, MemberStatus, Membership, MembershipDelta, PreparedKey, QueuedTransfer,
+    StateSummary, Voter, compute_members_hash, merkle::Frontier,
 };
 
 use crate::{
     DuplicateWindow,
     accounts::Accounts,
     governance::Governance,
+    member_directory::MemberDirectory,
     policy::Policy,
     rules::{Rules, State},
     settlement::{Queues, StoredAccounts},
@@ -24,40 +27,33 @@ use crate::{
 #[derive(Debug)]
 pub(crate) struct Registry {
     pub governance: Governance,
-    member_indexes: HashMap<BankId, usize>,
-    payment_keys: Vec<(PublicKey, PreparedKey)>,
-    members_hash: Hash,
-    governance_hash: Hash,
+    directory: Arc<MemberDirectory>,
+    /// Computed on demand, so that a block with many motions hashes only its last state.
+    governance_hash: OnceLock<Hash>,
     next_membership: Option<Arc<Membership>>,
 }
 
 impl Registry {
-    /// Reuses the prepared keys of `previous`.
+    /// Reuses what `previous` has derived from the same members.
     pub fn new(governance: Governance, membership: &Membership, previous: Option<&Self>) -> Self {
-        let prepare_key = |(index, record): (usize, &MemberRecord)| {
-            let key = record.member.payment_key.key;
-            let reusable = previous.and_then(|previous| previous.payment_keys.get(index));
-            reusable
-                .filter(|(previous_key, _)| *previous_key == key)
-                .cloned()
-                .unwrap_or_else(|| (key, PreparedKey::new(&key).expect("registered keys are valid")))
+        let directory = match previous {
+            Some(previous) if Arc::ptr_eq(&previous.governance.members, &governance.members) => {
+                Arc::clone(&previous.directory)
+            }
+            _ => Arc::new(MemberDirectory::new(
+                &governance.members,
+                previous.map(|previous| &*previous.directory),
+            )),
         };
         let next_membership = governance.is_closing.then(|| {
             let next = membership.apply_delta(&governance.compute_delta(membership));
             Arc::new(next.expect("governance keeps 3f + 1 voters with valid keys"))
         });
-        Self {
-            member_indexes: governance.members.iter().map(|record| record.member.bank).zip(0..).collect(),
-            payment_keys: governance.members.iter().enumerate().map(prepare_key).collect(),
-            members_hash: compute_members_hash(&governance.members),
-            governance_hash: governance.compute_hash(),
-            next_membership,
-            governance,
-        }
+        Self { directory, governance_hash: OnceLock::new(), next_membership, governance }
     }
 
     pub fn find_member_index(&self, bank: BankId) -> Option<usize> {
-        self.member_indexes.get(&bank).copied()
+        self.directory.find_index(bank)
     }
 }
 
@@ -191,12 +187,16 @@ impl Ledger {
         &self.registry.governance.members
     }
 
+    pub fn share_members(&self) -> Arc<Vec<MemberRecord>> {
+        Arc::clone(&self.registry.governance.members)
+    }
+
     pub fn find_member(&self, bank: BankId) -> Option<&MemberRecord> {
         self.registry.find_member_index(bank).map(|index| &self.get_members()[index])
     }
 
     pub fn find_payment_key(&self, bank: BankId) -> Option<&PreparedKey> {
-        self.registry.find_member_index(bank).map(|index| &self.registry.payment_keys[index].1)
+        self.registry.find_member_index(bank).map(|index| self.registry.directory.get_payment_key(index))
     }
 
     pub fn get_accounts(&self) -> impl Iterator<Item = &BankAccounts> {
@@ -321,8 +321,11 @@ impl Ledger {
         StateSummary {
             accounts_root: self.accounts.get_members().compute_root(),
             member_count: self.get_members().len() as u32,
-            members_hash: self.registry.members_hash,
-            governance_hash: self.registry.governance_hash,
+            members_hash: self.registry.directory.get_hash(),
+            governance_hash: *self
+                .registry
+                .governance_hash
+                .get_or_init(|| self.registry.governance.compute_hash()),
             rules_hash: self.rules.compute_hash(),
             halt: self.get_halt(),
         }

@@ -150,12 +150,12 @@ impl Network {
         let mut retained_peers = HashMap::default();
         let known_peers = members
             .iter()
+            .filter(|record| record.member.has_node())
             .map(|record| (record.member.bank, self.config.resolve_peer(&record.member, epoch)));
         // Every member of `epoch` may have left, so a node that is behind also needs those that joined later.
-        let later_peers = self
-            .config
-            .list_bootstrap_peers(epoch)
-            .filter(|(bank, _)| members.iter().all(|record| record.member.bank != *bank));
+        let later_peers = self.config.list_bootstrap_peers(epoch).filter(|(bank, _)| {
+            members.iter().all(|record| record.member.bank != *bank || !record.member.has_node())
+        });
         for (bank, (transport_key, address)) in
             known_peers.chain(later_peers).filter(|(bank, _)| *bank != self.bank)
         {

@@ -301,8 +301,9 @@ fn deliver_routed(
     has_new_input
 }
 
-/// Builds the members' Ed25519 tables on another thread, so that the first blocks do not wait for them.
+/// Builds the Ed25519 tables of the members with nodes on another thread, so that the first blocks do not wait for them.
 fn precompute_tables(members: &[MemberRecord]) {
+    let members = Vec::from_iter(members.iter().filter(|record| record.member.has_node()));
     if members.len() > MAX_PRECOMPUTED_MEMBERS {
         return;
     }
@@ -313,7 +314,7 @@ fn precompute_tables(members: &[MemberRecord]) {
         };
         voting_key.into_iter().chain([member.payment_key.key])
     };
-    let keys: Vec<_> = members.iter().flat_map(list_keys).collect();
+    let keys: Vec<_> = members.iter().copied().flat_map(list_keys).collect();
     let payment_keys = Vec::from_iter(members.iter().map(|record| record.member.payment_key.key));
     let build = move || {
         keys.iter().for_each(|key| key.precompute_table(TableSize::Small));

@@ -89,6 +89,21 @@ impl Reference {
                 "the motion at position {position} needs rules 3 and an open epoch {epoch}"
             );
         }
+        let lacks_node = match &signed.motion.action {
+            MotionAction::Register { member } | MotionAction::Admit { member } => {
+                member.addresses.peer.is_empty()
+            }
+            MotionAction::ChangeAddresses { addresses, .. } => addresses.peer.is_empty(),
+            _ => false,
+        };
+        require!(
+            findings,
+            !lacks_node
+                || (self.get_rule_set().has_members_without_nodes
+                    && !matches!(signed.motion.action, MotionAction::Admit { .. })),
+            Admission,
+            "the motion at position {position} has no addresses, which needs rules 4 and a member without a vote"
+        );
         let is_control = matches!(
             signed.motion.action,
             MotionAction::Freeze { .. }
@@ -313,7 +328,11 @@ impl Reference {
                 findings.events.push(Event::VoterAdmitted);
                 self.next_voters.insert(member.bank);
                 if self.observers.remove(&member.bank) {
-                    self.mark_closing()
+                    self.edit_member(member.bank, |current| {
+                        if current.addresses.peer.is_empty() {
+                            current.addresses = member.addresses;
+                        }
+                    })
                 } else {
                     self.add_member(*member)
                 }
@@ -402,6 +421,12 @@ impl Reference {
                 });
             }
             MotionAction::ChangeAddresses { bank, addresses } => {
+                require!(
+                    findings,
+                    !addresses.peer.is_empty() || self.observers.contains(&bank),
+                    Exclusion,
+                    "position {position} removes the addresses of {bank}, which is or was a voter"
+                );
                 self.edit_member(bank, |member| member.addresses = addresses);
             }
             MotionAction::Freeze { bank } => self.freeze_bank(bank, findings),

@@ -42,21 +42,25 @@ pub(crate) struct EpochState {
     pub proposals: BTreeMap<(u64, u64), SignedStatement>,
     pub witnesses: Vec<Witnesses>,
     pub other_voters: Vec<BankId>,
+    /// Only those with a node.
     pub other_observers: Vec<BankId>,
     /// The height from which a member without a vote next reports to its feeders.
     pub next_report_height: u64,
 }
 
+pub(crate) fn list_banks_with_nodes(members: &[MemberRecord]) -> impl Iterator<Item = BankId> {
+    members.iter().filter(|record| record.member.has_node()).map(|record| record.member.bank)
+}
+
 impl EpochState {
     pub fn new(ledger: &Ledger, signer: Signer, own_bank: BankId) -> Self {
         let membership = Arc::clone(ledger.get_membership());
-        let others =
-            ledger.get_members().iter().map(|record| record.member.bank).filter(|bank| *bank != own_bank);
+        let others = list_banks_with_nodes(ledger.get_members()).filter(|bank| *bank != own_bank);
         let (other_voters, other_observers) = others.partition(|bank| membership.find_index(*bank).is_some());
         Self {
             witnesses: vec![Witnesses::default(); membership.get_voter_count()],
             membership,
-            members: Arc::new(ledger.get_members().to_vec()),
+            members: ledger.share_members(),
             pending_keys: Default::default(),
             signer,
             highest: None,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::{
-    AggregateSignature, Error, Hash, Header, MAX_MEMBER_COUNT, Membership, Rank, StatementKind, VoterIndex,
+    AggregateSignature, Error, Hash, Header, MAX_VOTER_COUNT, Membership, Rank, StatementKind, VoterIndex,
     multisignature::{MultiSignatureCheck, verify_multisignatures},
 };
 
@@ -53,9 +53,9 @@ impl TryFrom<Vec<VoterIndex>> for SignerSet {
     fn try_from(indexes: Vec<VoterIndex>) -> Result<Self, Error> {
         ensure!(
             indexes.is_sorted_by(|left, right| left < right)
-                && indexes.last().is_none_or(|&index| usize::from(index) < MAX_MEMBER_COUNT),
+                && indexes.last().is_none_or(|&index| usize::from(index) < MAX_VOTER_COUNT),
             Malformed,
-            "signers must be strictly ascending and below {MAX_MEMBER_COUNT}"
+            "signers must be strictly ascending and below {MAX_VOTER_COUNT}"
         );
         Ok(indexes.into_iter().collect())
     }
@@ -70,7 +70,7 @@ impl From<SignerSet> for Vec<VoterIndex> {
 impl borsh::BorshDeserialize for SignerSet {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let bitmap = Vec::<u8>::deserialize_reader(reader)?;
-        let is_canonical = bitmap.len() <= MAX_MEMBER_COUNT / 8 && bitmap.last() != Some(&0);
+        let is_canonical = bitmap.len() <= MAX_VOTER_COUNT / 8 && bitmap.last() != Some(&0);
         is_canonical.then_some(Self(bitmap)).ok_or_else(|| std::io::ErrorKind::InvalidData.into())
     }
 }

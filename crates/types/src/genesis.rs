@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    BankId, Currency, Error, Hash, MAX_AMOUNT, MAX_MEMBER_COUNT, Member, Membership, RULES_VERSION,
+    BankId, Currency, Error, Hash, MAX_AMOUNT, MAX_VOTER_COUNT, Member, Membership, RULES_VERSION,
     SignatureScheme, Voter,
 };
 
@@ -43,7 +43,7 @@ define_formats! {
 
 /// Returns the largest fault bound for which all liars can be excluded without a halt.
 pub fn compute_default_fault_bound(voter_count: usize) -> u16 {
-    (voter_count.saturating_sub(1) / 4).clamp(1, MAX_MEMBER_COUNT) as u16
+    (voter_count.saturating_sub(1) / 4).clamp(1, MAX_VOTER_COUNT) as u16
 }
 
 impl Genesis {
@@ -74,7 +74,7 @@ impl Genesis {
         let membership = self.build_membership()?;
         let (mut keys, mut aliases) = (BTreeSet::new(), BTreeSet::new());
         for member in &self.members {
-            member.verify(self.signature_scheme)?;
+            member.verify_voter(self.signature_scheme)?;
             let bank = member.bank;
             let has_unique_keys = member.get_key_bytes().all(|key| keys.insert(key));
             ensure!(has_unique_keys, InvalidKey, "{bank} has a key that is already in use");

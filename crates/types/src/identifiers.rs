@@ -89,6 +89,12 @@ impl BankId {
         text.parse().expect("the format yields 8 valid characters")
     }
 
+    /// Returns an index below `count`, or 0, by which banks spread evenly over a list.
+    pub fn select_index(&self, count: usize) -> usize {
+        let [first, second, ..] = crate::Hash::digest_parts(&[self.as_bytes()]).0;
+        usize::from(u16::from_le_bytes([first, second])) % count.max(1)
+    }
+
     pub fn as_bytes(&self) -> &[u8] {
         &self.0[..if self.0[8] == 0 { 8 } else { 11 }]
     }

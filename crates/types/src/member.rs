@@ -5,7 +5,11 @@ use crate::{
     VotingKey, VotingSecretKey,
 };
 
-pub const MAX_MEMBER_COUNT: usize = 4096;
+pub const MAX_VOTER_COUNT: usize = 4096;
+/// Under the newest rules; see [`crate::RuleSet::max_member_count`].
+pub const MAX_MEMBER_COUNT: usize = 10_000;
+/// The encoded member list must fit into one response. The limit exceeds `MAX_VOTER_COUNT` of the longest records.
+pub const MAX_MEMBER_LIST_BYTES: usize = 12 << 20;
 const MAX_ADDRESS_LENGTH: usize = 255;
 const MAX_ALIAS_COUNT: usize = 16;
 const MAX_ALIAS_LENGTH: usize = 70;
@@ -36,7 +40,8 @@ define_formats! {
         pub possession_proof: VoteSignature,
     }
 
-    /// Each address is `host:port`.
+    /// Each address is `host:port`, or all are empty for a member without a node.
+    #[derive(Default)]
     pub struct Addresses {
         pub peer: String,
         pub stream: String,
@@ -124,8 +129,12 @@ pub fn is_loopback_address(address: &str) -> bool {
 }
 
 impl Addresses {
+    pub fn has_node(&self) -> bool {
+        *self != Self::default()
+    }
+
     pub fn validate(&self) -> Result<(), Error> {
-        for address in [&self.peer, &self.stream, &self.http] {
+        for address in [&self.peer, &self.stream, &self.http].into_iter().filter(|_| self.has_node()) {
             let has_port = address
                 .rsplit_once(':')
                 .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
@@ -156,6 +165,16 @@ impl Member {
     pub fn get_key_bytes(&self) -> impl Iterator<Item = &[u8]> {
         let role_keys = self.get_role_keys().into_iter().map(|(_, proven)| &proven.key.0[..]);
         role_keys.chain([self.voting_key.key.as_bytes()])
+    }
+
+    pub fn has_node(&self) -> bool {
+        self.addresses.has_node()
+    }
+
+    /// Like [`Self::verify`], for a member that is to vote.
+    pub fn verify_voter(&self, scheme: SignatureScheme) -> Result<(), Error> {
+        ensure!(self.has_node(), Malformed, "{} has no addresses, but a voter needs a node", self.bank);
+        self.verify(scheme)
     }
 
     /// Checks the limits and every proof of possession.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use crate::{
-    BankId, Error, ErrorCode, Hash, MAX_MEMBER_COUNT, PreparedVotingKey, SignatureScheme, SignerSet,
+    BankId, Error, ErrorCode, Hash, MAX_VOTER_COUNT, PreparedVotingKey, SignatureScheme, SignerSet,
     VoteSignature, VotingKey, primitives::bls::KeyPoint,
 };
 
@@ -84,9 +84,9 @@ impl Membership {
     ) -> Result<Self, Error> {
         let required_count = compute_required_voter_count(fault_bound);
         ensure!(
-            (required_count..=MAX_MEMBER_COUNT).contains(&voters.len()),
+            (required_count..=MAX_VOTER_COUNT).contains(&voters.len()),
             InvalidGenesis,
-            "fault_bound {fault_bound} needs {required_count} to {MAX_MEMBER_COUNT} voters, found {}",
+            "fault_bound {fault_bound} needs {required_count} to {MAX_VOTER_COUNT} voters, found {}",
             voters.len()
         );
         let scheme = voters[0].voter.key.get_scheme();
@@ -181,7 +181,7 @@ impl Membership {
         ensure!(
             delta.removed.is_sorted_by(|left, right| left < right)
                 && delta.removed.iter().all(|&index| usize::from(index) < self.voters.len())
-                && delta.added.len() <= MAX_MEMBER_COUNT,
+                && delta.added.len() <= MAX_VOTER_COUNT,
             InvalidEpochLink,
             "the delta does not list ascending voter indexes of epoch {}",
             self.epoch

@@ -1,5 +1,7 @@
 //! What each version of the ledger's rules has. See docs/formats.md#rule-versions.
 
+use crate::{MAX_MEMBER_COUNT, MAX_VOTER_COUNT};
+
 /// The newest version of the ledger's rules.
 pub const RULES_VERSION: u8 = 4;
 
@@ -39,6 +41,9 @@ pub struct RuleSet {
     pub has_messages: bool,
     /// The condition `signer`, and the state that it needs.
     pub has_streaks: bool,
+    /// A member without a vote can have no addresses.
+    pub has_members_without_nodes: bool,
+    pub max_member_count: usize,
     /// The fields `queue`, `trade` and `cancelled_position`, and resolutions.
     pub has_queue: bool,
 }
@@ -64,6 +69,8 @@ impl RuleSet {
             has_controls: version >= 4,
             has_messages: version >= 4,
             has_streaks: version >= 4,
+            has_members_without_nodes: version >= 4,
+            max_member_count: if version >= 4 { MAX_MEMBER_COUNT } else { MAX_VOTER_COUNT },
             has_queue: version >= 4,
         }
     }

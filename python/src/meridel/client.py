@@ -9,6 +9,7 @@ import ssl
 import threading
 import time
 import tomllib
+import zlib
 import zoneinfo
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -308,7 +309,8 @@ class Client:
         members = [
             record.member
             for record in records
-            if isinstance(record.status, VoterStatus) or record.member.bank == self.bank
+            if isinstance(record.status, VoterStatus)
+            or (record.member.bank == self.bank and record.member.addresses.http)
         ]
         if members and self.nodes is self._default_nodes:
             self.nodes = self._default_nodes = self._sort_nodes(map(Node.from_member, members))
@@ -351,7 +353,9 @@ class Client:
     def _sort_nodes(self, nodes: Iterable[Node]) -> tuple[Node, ...]:
         """Starts at the own bank and wraps around, so that different banks fail over to different nodes."""
         nodes = tuple(nodes)
-        index = next((index for index, node in enumerate(nodes) if node.bank == self.bank), 0)
+        # Banks without a node start at different ones.
+        default_index = zlib.crc32(self.bank.encode()) % max(len(nodes), 1)
+        index = next((index for index, node in enumerate(nodes) if node.bank == self.bank), default_index)
         return nodes[index:] + nodes[:index]
 
     def _build_call(

@@ -17,6 +17,7 @@ mod history_index;
 mod host_events;
 mod hsm;
 mod lifecycle;
+mod members;
 mod node_operation;
 mod offline;
 mod ownership;

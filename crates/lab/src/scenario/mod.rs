@@ -5,7 +5,7 @@ mod fault;
 use std::{collections::HashMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use meridel_types::{BankId, Batch, Currency, Date, GenesisAccount, Hash, MAX_MEMBER_COUNT, Transfer};
+use meridel_types::{BankId, Batch, Currency, Date, GenesisAccount, Hash, MAX_VOTER_COUNT, Transfer};
 use serde::Deserialize;
 
 pub use self::fault::*;
@@ -98,8 +98,8 @@ impl Scenario {
 fn parse_settings(text: &str) -> Result<Settings> {
     let settings: Settings = serde_json::from_str(text)?;
     ensure!(
-        settings.voters <= MAX_MEMBER_COUNT,
-        "voters is {}; the limit is {MAX_MEMBER_COUNT}",
+        settings.voters <= MAX_VOTER_COUNT,
+        "voters is {}; the limit is {MAX_VOTER_COUNT}",
         settings.voters
     );
     validate_faults(&settings.faults, settings.voters)?;

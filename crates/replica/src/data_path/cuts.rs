@@ -333,7 +333,7 @@ impl<S: Store> Replica<S> {
         }
         self.epoch.next_report_height = height + FEED_WINDOW / 8;
         let earlier =
-            self.epoch.members.iter().map(|record| record.member.bank).take_while(|bank| *bank != own_bank);
+            crate::state::list_banks_with_nodes(&self.epoch.members).take_while(|bank| *bank != own_bank);
         let rank = earlier.filter(|bank| self.find_voter(*bank).is_none()).count();
         let mut feeders = Vec::from_iter(
             [1, FEED_WINDOW].into_iter().filter_map(|offset| self.find_feeder(rank, height + offset)),

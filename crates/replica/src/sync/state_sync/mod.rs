@@ -26,8 +26,8 @@ use crate::{
 
 /// What an epoch adds to the distance of a peer. It costs about as much to replay as this many batches.
 const ENTRIES_PER_EPOCH: u64 = 100;
-/// Half of a message's limit. The rest is for the links and the three entries.
-const MAX_SNAPSHOT_BYTES: usize = 8 << 20;
+/// With its links. The rest of a message's limit is for the other fields of the response.
+const MAX_SNAPSHOT_BYTES: usize = 15 << 20;
 /// About the size of a batch with one transfer.
 const MIN_ENTRY_BYTES: u64 = 200;
 const LINKS_PER_RECORD: usize = 64;
@@ -86,9 +86,6 @@ impl<S: Store> Replica<S> {
                 return Ok(false);
             };
             let ledger = self.chain.ledger.to_snapshot();
-            if !borsh::object_length(&ledger).is_ok_and(|byte_count| byte_count <= MAX_SNAPSHOT_BYTES) {
-                return Ok(false);
-            }
             // Damaged entries that are being fetched again can hide the start of the window.
             let (size, Some(first)) = (own.ledger_size, self.find_window_start()?) else { return Ok(false) };
             let build_range = |start, end| {
@@ -101,8 +98,11 @@ impl<S: Store> Replica<S> {
                 return Ok(false);
             }
             let certificate = certificate.to_arc();
-            response.snapshot =
-                Some(Box::new(CertifiedSnapshot { certificate, ledger, prefix, window_start, window_end }));
+            let snapshot = CertifiedSnapshot { certificate, ledger, prefix, window_start, window_end };
+            if !borsh::object_length(&(&snapshot, &links)).is_ok_and(|count| count <= MAX_SNAPSHOT_BYTES) {
+                return Ok(false);
+            }
+            response.snapshot = Some(Box::new(snapshot));
         }
         response.links = links;
         Ok(true)
