@@ -15,6 +15,7 @@ use crate::{
     Vote,
     data_path::leader_budgets::BlockBudget,
     ordering::chain::BlockKey,
+    ordering::cut_budget::CutBudget,
     overlay::{aggregation::Aggregation, publishing::Publishing, relay::Relaying},
 };
 
@@ -103,8 +104,7 @@ pub(crate) struct ViewState {
     pub next_recheck_us: u64,
     /// The leader's last block, and when it proposed it.
     pub last_proposal: Option<(BlockKey, u64)>,
-    /// What the leader's last block has skipped.
-    pub last_skipped_bytes: usize,
+    pub cut_budget: CutBudget,
     /// The last prepare vote that only the leader has seen.
     pub unpublished_vote: Option<Vote>,
     pub block_budget: BlockBudget,
@@ -131,7 +131,7 @@ impl ViewState {
             next_starvation_check_us: 0,
             next_recheck_us: 0,
             last_proposal: None,
-            last_skipped_bytes: 0,
+            cut_budget: CutBudget::default(),
             unpublished_vote: None,
             block_budget: BlockBudget::default(),
             follows_timely_view: false,

@@ -1,6 +1,6 @@
 //! A slice of the campaign, with real signatures.
 
-use meridel_sim::{CampaignOptions, Check, LoadOptions, Mark, ScheduleOptions, run_campaign, run_schedule};
+use meridel_sim::{CampaignOptions, LoadOptions, Mark, ScheduleOptions, run_campaign, run_schedule};
 use rayon::prelude::*;
 
 fn build_options() -> ScheduleOptions {
@@ -96,24 +96,14 @@ fn schedules_with_observers_slow_leaders_and_lagging_nodes_keep_their_limits() {
     require_passing_seeds(&[416_908, 428_326, 468_767]);
 }
 
-/// About one run in 14 of this plan misses a limit, so the test does not depend on the timing of one.
-/// journal/bugs/campaign-limits.md has the causes.
+/// One run in 6 to 30 of each plan missed a limit. `scenarios/backlogs.rs` forces each cause.
 #[test]
-#[should_panic(expected = "misses a limit")]
-fn known_issue_rare_schedules_miss_a_limit_on_progress() {
-    let options = ScheduleOptions { plan_seed: Some(9_713), ..ScheduleOptions::default() };
-    let find_violation = |seed| Some((seed, run_schedule(seed, &options).violation?));
-    for first_seed in (0..120).step_by(8) {
-        let violations: Vec<_> =
-            (first_seed..first_seed + 8).into_par_iter().filter_map(find_violation).collect();
-        for (seed, violation) in &violations {
-            assert!(
-                matches!(violation.check, Check::Progress | Check::Throughput),
-                "seed {seed}: {violation}"
-            );
-        }
-        if let Some((seed, violation)) = violations.first() {
-            panic!("seed {seed} misses a limit: {violation}");
-        }
-    }
+fn the_plans_of_rare_failures_keep_their_limits() {
+    let runs = [9_713, 47_009, 63_721, 74_605, 81_524]
+        .into_iter()
+        .flat_map(|plan| (0..4).map(move |seed| (plan, seed)));
+    Vec::from_iter(runs).into_par_iter().for_each(|(plan_seed, seed)| {
+        let options = ScheduleOptions { plan_seed: Some(plan_seed), ..ScheduleOptions::default() };
+        assert_eq!(run_schedule(seed, &options).violation, None, "plan {plan_seed}, seed {seed}");
+    });
 }

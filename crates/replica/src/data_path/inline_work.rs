@@ -78,6 +78,9 @@ pub(crate) struct InlineWork {
     /// Only these watched items are forwarded and timed: one proof or motion and, without lanes, one batch. A stall
     /// makes every member's work overdue, and n copies from each of n voters would end the next view too.
     watched_sequences: [Option<u64>; 2],
+    /// An own motion is forwarded and timed only up to this sequence number. More than one block takes would fill
+    /// the leader's link, and again in each view and epoch.
+    last_motion_sequence: u64,
     timers_started_us: u64,
     next_broadcast_us: u64,
     next_batch_broadcast_us: u64,
@@ -115,6 +118,10 @@ impl Element {
         self.duty == Duty::Watched && self.is_batch()
     }
 
+    fn is_own_motion(&self) -> bool {
+        self.duty == Duty::Own && matches!(self.work, Work::Item(Item::Motion(_)))
+    }
+
     fn is_watched_item(&self) -> bool {
         self.duty == Duty::Watched && matches!(self.work, Work::Item(_))
     }
@@ -136,10 +143,36 @@ impl InlineWork {
     /// Returns a predicate for the elements, by sequence number, that do not wait for their turn to be watched.
     fn build_turn_filter(&self) -> impl Fn(u64, &Element) -> bool + use<> {
         let (has_lanes, sequences) = (!self.is_without_lanes, self.watched_sequences);
-        move |sequence, element| {
-            (has_lanes && element.is_batch())
-                || !element.is_watched_item()
-                || sequences.contains(&Some(sequence))
+        let last_motion_sequence = self.last_motion_sequence;
+        move |sequence, element| match element.is_own_motion() {
+            true => sequence <= last_motion_sequence,
+            false => {
+                (has_lanes && element.is_batch())
+                    || !element.is_watched_item()
+                    || sequences.contains(&Some(sequence))
+            }
+        }
+    }
+
+    /// Returns the limit on a block's items. After a failed view it covers all copies of the cut, since the same
+    /// backlog could otherwise end each next view.
+    pub fn compute_item_budget_bytes(&self, has_recent_failure: bool) -> usize {
+        MAX_BLOCK_BYTES / if has_recent_failure { self.voter_count.max(1) } else { 1 }
+    }
+
+    /// Gives the oldest `max_bytes` of the unordered own motions their turn, and starts the timers of the new ones.
+    fn advance_own_motions(&mut self, max_bytes: usize, now_us: u64) {
+        let (previous_sequence, mut byte_count) = (std::mem::take(&mut self.last_motion_sequence), 0);
+        let motions = self.elements.iter_mut().filter(|(_, element)| element.is_own_motion());
+        for (&sequence, element) in motions {
+            if byte_count >= max_bytes {
+                break;
+            }
+            byte_count += usize::from(!element.is_ordered) * element.work.compute_encoded_length();
+            self.last_motion_sequence = sequence;
+            if sequence > previous_sequence {
+                element.due_us = now_us;
+            }
         }
     }
 
@@ -327,7 +360,8 @@ impl InlineWork {
     }
 
     /// Returns what a follower must send to the leader: new work, and that which is `interval_us` old.
-    pub fn take_forwards(&mut self, interval_us: u64, now_us: u64) -> Vec<Work> {
+    pub fn take_forwards(&mut self, interval_us: u64, has_recent_failure: bool, now_us: u64) -> Vec<Work> {
+        self.advance_own_motions(self.compute_item_budget_bytes(has_recent_failure), now_us);
         self.advance_watched_items(now_us);
         let has_turn = self.build_turn_filter();
         let is_due = |element: &&mut Element| {

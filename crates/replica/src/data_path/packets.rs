@@ -2,7 +2,7 @@
 //!
 //! A packet costs more than its bytes, so whatever is not urgent waits for the next prepare vote.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use meridel_types::{BankId, SignedBatch};
 
@@ -22,6 +22,28 @@ const MIN_PROBED_AGE_US: u64 = 40_000;
 /// Covers the difference between a near and a far voter.
 const STALL_MARGIN_US: u64 = 20_000;
 const STALL_MEMORY_US: u64 = 3_000_000;
+const MAX_UNECHOED_COUNT: usize = 64;
+
+/// The least one-way delay of a path, with the offset between the clocks, and when it was seen.
+#[derive(Clone, Copy, Debug, Default)]
+struct LeastDelay(Option<(i128, u64)>);
+
+impl LeastDelay {
+    /// Returns the part of `delay_us` that is above the least delay.
+    fn measure_excess_us(&self, delay_us: i128, now_us: u64) -> u64 {
+        let least_us = self.0.map(|(us, seen_us)| us + i128::from((now_us - seen_us) / DRIFT_DIVISOR));
+        least_us.map_or(0, |least_us| (delay_us - least_us).clamp(0, u32::MAX.into()) as u64)
+    }
+
+    /// Returns the queueing delay of the sample.
+    fn record_sample(&mut self, delay_us: i128, now_us: u64) -> u64 {
+        let excess_us = self.measure_excess_us(delay_us, now_us);
+        if excess_us == 0 {
+            self.0 = Some((delay_us, now_us));
+        }
+        excess_us
+    }
+}
 
 #[derive(Debug, Default)]
 struct Path {
@@ -29,8 +51,11 @@ struct Path {
     received_us: u64,
     /// The peer's clock in its newest status.
     peer_sent_us: u64,
-    /// The least one-way delay from the peer, with the offset between the clocks, and when it was seen.
-    least_delay: Option<(i128, u64)>,
+    inbound_delay: LeastDelay,
+    /// From a status of this node to the peer's status that echoes it.
+    echo_delay: LeastDelay,
+    /// When the statuses left that the peer has not echoed, the oldest first.
+    unechoed_us: VecDeque<u64>,
     inbound_queue_us: u64,
     outbound_queue_us: u64,
     is_stalled: bool,
@@ -38,6 +63,21 @@ struct Path {
     stalls_expire_us: [u64; 2],
     needs_reply: bool,
     handoffs: Vec<SignedBatch>,
+}
+
+impl Path {
+    /// Returns how long the oldest status that `status` does not echo has been in queues, at least. The peer's own
+    /// samples miss a burst: none arrives while it lasts, and the last one behind it has hardly waited.
+    fn measure_unechoed_queue_us(&mut self, status: &Status, now_us: u64) -> u64 {
+        let compute_delay_us = |sent_us: u64| i128::from(status.sent_us) - i128::from(sent_us);
+        while let Some(sent_us) = self.unechoed_us.pop_front_if(|sent_us| *sent_us <= status.echo_us) {
+            if sent_us == status.echo_us {
+                self.echo_delay.record_sample(compute_delay_us(sent_us), now_us);
+            }
+        }
+        let oldest_us = self.unechoed_us.front();
+        oldest_us.map_or(0, |sent_us| self.echo_delay.measure_excess_us(compute_delay_us(*sent_us), now_us))
+    }
 }
 
 /// What is due for one peer.
@@ -136,17 +176,12 @@ impl Packets {
         match path.peer_sent_us.saturating_sub(status.sent_us) {
             0 => {}
             1..=MAX_REORDERING_US => return false,
-            _ => path.least_delay = None,
+            _ => (path.inbound_delay, path.echo_delay) = Default::default(),
         }
         let delay_us = i128::from(now_us) - i128::from(status.sent_us);
-        let least_us =
-            path.least_delay.map(|(us, seen_us)| us + i128::from((now_us - seen_us) / DRIFT_DIVISOR));
-        if least_us.is_none_or(|least_us| delay_us <= least_us) {
-            path.least_delay = Some((delay_us, now_us));
-        }
-        let queue_us = least_us.map_or(0, |least_us| delay_us - least_us);
-        path.inbound_queue_us = queue_us.clamp(0, u32::MAX.into()) as u64;
-        path.outbound_queue_us = status.queue_us.min(u32::MAX.into());
+        path.inbound_queue_us = path.inbound_delay.record_sample(delay_us, now_us);
+        path.outbound_queue_us =
+            path.measure_unechoed_queue_us(status, now_us).max(status.queue_us.min(u32::MAX.into()));
         (path.peer_sent_us, path.received_us) = (status.sent_us, now_us);
         true
     }
@@ -205,6 +240,9 @@ impl Packets {
         for (recipient, _) in self.due_us.extract_if(.., |_, due_us| *due_us <= now_us) {
             let path = self.paths.entry(recipient).or_default();
             path.sent_us = now_us;
+            if path.unechoed_us.len() < MAX_UNECHOED_COUNT {
+                path.unechoed_us.push_back(now_us);
+            }
             let status = Status {
                 sent_us: now_us,
                 echo_us: path.peer_sent_us,
@@ -254,6 +292,21 @@ mod tests {
             let (inbound_us, outbound_us) = packets.get_median_queues_us();
             assert!(inbound_us.abs_diff(expected_us) < 100, "{inbound_us} with {delayed_count} delayed");
             assert_eq!(outbound_us, expected_us);
+        }
+    }
+
+    #[test]
+    fn a_status_that_the_peer_does_not_echo_shows_a_queue() {
+        // What the peer echoes at 100 ms, of the statuses at 1 and 40 ms on a path of 10 ms, and the expected queue.
+        for (echo_us, expected_us) in [(1_000, 49_960), (40_000, 0)] {
+            let (mut packets, bank, offset_us) = (Packets::default(), get_bank(1), 7_000_000);
+            for (sent_us, reply_us, echo_us) in [(1_000, 11_000, 1_000), (40_000, 100_000, echo_us)] {
+                packets.schedule_packet(bank, sent_us);
+                packets.take_due_packets(sent_us);
+                let status = Status { sent_us: offset_us + reply_us, echo_us, ..Status::default() };
+                packets.record_status(bank, &status, reply_us + 10_000);
+            }
+            assert!(packets.paths[&bank].outbound_queue_us.abs_diff(expected_us) < 10, "{:?}", packets.paths);
         }
     }
 

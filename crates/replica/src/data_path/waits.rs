@@ -51,7 +51,7 @@ impl<S: Store> Replica<S> {
             }
         } else {
             self.review_outbox(limits)?;
-            waits.own_us = self.measure_batch_wait_us(RESTART_TIMEOUT_COUNT * limits.timeout_us);
+            waits.own_us = self.measure_batch_wait_us(limits);
         }
         if is_following && self.inline_work.get_count() > 0 {
             self.review_inline_work(limits)?;
@@ -68,8 +68,9 @@ impl<S: Store> Replica<S> {
     /// Sends the inline work that is new to the leader, and repeats what it may have dropped.
     pub(crate) fn forward_inline_work(&mut self) {
         if self.inline_work.get_count() > 0 && self.peers.is_connected(self.view.leader) {
-            let work =
-                self.inline_work.take_forwards(self.compute_forward_interval_us(), self.now.monotonic_us);
+            let (interval_us, has_failure) =
+                (self.compute_forward_interval_us(), self.pacemaker.has_recent_failure());
+            let work = self.inline_work.take_forwards(interval_us, has_failure, self.now.monotonic_us);
             if !work.is_empty() {
                 self.send_to(self.view.leader, Message::Forward { work, is_overdue: false });
             }
@@ -77,7 +78,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Returns how long the own batches have waited for a proposal. A correct leader spaces large ones.
-    fn measure_batch_wait_us(&mut self, restart_us: u64) -> u64 {
+    fn measure_batch_wait_us(&mut self, limits: WaitLimits) -> u64 {
         let now_us = self.now.monotonic_us;
         if !self.has_lanes() {
             // That wait ends with the commit, which the view timer covers once the batch has been proposed.
@@ -91,13 +92,16 @@ impl<S: Store> Replica<S> {
             [(SizeClass::Small, 0), (SizeClass::Large, metering_us)].map(|(class, allowance_us)| {
                 let wait_us =
                     self.lanes.measure_wait_us(class, now_us).unwrap_or(0).saturating_sub(allowance_us);
-                if wait_us >= restart_us {
+                if wait_us >= RESTART_TIMEOUT_COUNT * limits.timeout_us {
                     self.count_event("lane_restarts");
                     self.lanes.restart_own_lane(class);
                     self.outbox.repeat_placements(|carrier| carrier == self.config.bank, now_us);
                 }
                 wait_us
             });
+        if waits_us[0] >= limits.proposal_us && self.outbox.bypass_own_lane(now_us) {
+            self.count_event("bypassed_lanes");
+        }
         waits_us[0].max(waits_us[1]).max(self.measure_credit_wait_us())
     }
 

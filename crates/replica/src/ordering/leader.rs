@@ -24,9 +24,6 @@ use crate::{
 const LOCAL_BACKLOG_BYTES: usize = 192 << 10;
 /// A block with this many times the bytes of the smallest job takes about a millisecond, which pays for a preview.
 const PREVIEW_SIZE_FACTOR: u64 = 4;
-const MAX_SKIP_ALLOWANCE_BYTES: usize = 16 << 10;
-/// The inline items in all copies of a cut after a failed view. The same backlog could otherwise end each next view.
-const RECOVERY_INLINE_BYTES: usize = 32 << 10;
 
 /// Returns `tip` and its ancestors above `certified`, children first.
 pub(crate) fn list_unprepared_blocks(
@@ -118,10 +115,7 @@ impl<S: Store> Replica<S> {
             return Ok(selection);
         }
         let budget_bytes = match self.has_lanes() {
-            true if self.pacemaker.has_recent_failure() => {
-                2 * RECOVERY_INLINE_BYTES / self.epoch.membership.get_voter_count()
-            }
-            true => usize::MAX,
+            true => 2 * self.inline_work.compute_item_budget_bytes(self.pacemaker.has_recent_failure()),
             false => {
                 (self.view.block_budget.get_byte_count() / self.pacemaker.get_commit_backoff_factor())
                     as usize
@@ -153,20 +147,25 @@ impl<S: Store> Replica<S> {
             return Ok(selection);
         }
         self.cutter.suspend_optimism(&self.list_stalling_owners(), timing.now_us);
+        let owner_count = self.get_other_hubs().len() + 1;
         let limits = CutLimits {
             credit_bytes: self.pacing.get_credit_bytes(),
             optimistic_bytes: self.pacing.compute_limits().optimistic_bytes,
-            // With small blocks, each copy of a committed batch would otherwise take a block of its own.
-            block_bytes: block_bytes.max(MAX_SKIP_ALLOWANCE_BYTES.min(2 * self.view.last_skipped_bytes))
-                as u64,
+            block_bytes: self.view.cut_budget.choose_limit_bytes(block_bytes as u64, owner_count, &timing),
             prepare_us: self.pacing.get_prepare_us(),
             view_started_us: self.view.started_us,
         };
-        let unprepared =
-            list_unprepared_blocks(&self.chain, parent_key, self.epoch.signer.get_highest().get_rank());
+        // Commit votes can need a slower voter than prepare votes do, so a block with a late commit takes credit too.
+        let certified = self.epoch.signer.get_highest().get_rank();
+        let late_us = timing.timeout_us / 3;
+        let unprepared = self.chain.get_branch(parent_key).filter(|block| {
+            block.reference.get_rank() > certified || timing.now_us > block.received_us + late_us
+        });
         let unprepared = unprepared.flat_map(Block::get_held_ranges);
         selection.contents =
             self.cutter.select_ranges(&self.lanes, unprepared, &parent_key.1, &limits, &timing);
+        let cut_bytes: u64 = selection.contents.iter().map(|content| content.range.length).sum();
+        self.view.cut_budget.record_cut(cut_bytes >= limits.block_bytes, timing.now_us);
         let keys =
             selection.contents.iter().flat_map(|content| &content.batches).map(|batch| batch.get_id_key());
         let successors = self.lanes.collect_successors(keys, &parent_key.1, MAX_BLOCK_BYTES / 8);
@@ -275,7 +274,9 @@ impl<S: Store> Replica<S> {
             inline.items.clear();
         }
         self.drop_refused_items(&mut inline, &skips);
-        self.view.last_skipped_bytes = skips.iter().map(|skip| skip.item.compute_encoded_length()).sum();
+        self.view
+            .cut_budget
+            .record_skipped_bytes(skips.iter().map(|skip| skip.item.compute_encoded_length()).sum());
         let Ok(signed) = self.epoch.signer.sign_proposal(&header) else { return Ok(false) };
         let timeout_certificate = self.epoch.timeout_certificate.clone().filter(|_| is_first);
         let verified = timeout_certificate

@@ -2,6 +2,7 @@
 
 pub(crate) mod chain;
 pub(crate) mod commit;
+pub(crate) mod cut_budget;
 pub(crate) mod deferred;
 pub(crate) mod leader;
 pub(crate) mod monitor;

@@ -292,7 +292,6 @@ impl<S: Store> Replica<S> {
             let wait_us = self.now.monotonic_us - block.received_us;
             let timing = self.get_timing();
             self.pacing.record_prepared_block(wait_us, block.byte_count, &timing);
-            self.pacing.adjust_credit(0, &timing);
             let sent_bytes =
                 block.byte_count.saturating_sub(self.staging.count_proposed_bytes(certificate.header.height));
             self.view.block_budget.record_prepared_block(
@@ -303,6 +302,7 @@ impl<S: Store> Replica<S> {
             );
             self.add_to_counter("prepare_wait_us", wait_us);
             self.count_event("prepare_certificates");
+            self.adjust_credit();
         }
         self.view.relaying.certified_us = self.now.monotonic_us;
         self.record_prepare_certificate(certificate.header.view);
@@ -321,10 +321,15 @@ impl<S: Store> Replica<S> {
         let certified = self.epoch.signer.get_highest().get_rank();
         let is_unprepared = |rank: Rank| rank > certified && rank.view == self.view.number;
         let oldest = self.chain.get_blocks().find(|block| is_unprepared(block.reference.get_rank()));
-        if let Some(since_us) =
-            oldest.map(|block| block.received_us).or(self.pulls.find_oldest_cut_us(self.view.number))
-        {
-            self.pacing.adjust_credit(self.now.monotonic_us - since_us, &self.get_timing());
+        let unprepared_us =
+            oldest.map(|block| block.received_us).or(self.pulls.find_oldest_cut_us(self.view.number));
+        let timing = self.get_timing();
+        // Commit votes can need a slower voter than prepare votes do.
+        let first = self.chain.get_blocks().find(|block| block.proposal.header.view == self.view.number);
+        let late_us =
+            first.map(|block| block.received_us + timing.timeout_us / 3).filter(|us| *us < timing.now_us);
+        if let Some(since_us) = unprepared_us.into_iter().chain(late_us).min() {
+            self.pacing.adjust_credit(timing.now_us - since_us, &timing);
         }
     }
 

@@ -102,13 +102,13 @@ fn known_work_gains_the_stricter_duty() {
 fn work_is_forwarded_again_until_a_block_has_it() {
     let mut inline_work = build_inline_work(&[(build_proof(1), Own)]);
     for (now_us, expected_count) in [(0, 1), (999, 0), (1_000, 1)] {
-        assert_eq!(inline_work.take_forwards(1_000, now_us).len(), expected_count);
+        assert_eq!(inline_work.take_forwards(1_000, false, now_us).len(), expected_count);
     }
     inline_work.mark_unsent();
-    assert_eq!(inline_work.take_forwards(1_000, 1_001).len(), 1);
+    assert_eq!(inline_work.take_forwards(1_000, false, 1_001).len(), 1);
     inline_work.mark_ordered(&build_proof(1).compute_key());
     assert_eq!(
-        (inline_work.take_forwards(1_000, 9_000), inline_work.measure_waits_us(false, 9_000)),
+        (inline_work.take_forwards(1_000, false, 9_000), inline_work.measure_waits_us(false, 9_000)),
         (vec![], (0, 0))
     );
 }

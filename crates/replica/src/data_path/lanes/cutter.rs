@@ -178,7 +178,7 @@ impl Cutter {
         let is_holder = |voter| hub_count.is_none() || lanes.table.is_hub(voter);
         let count = hub_count.map_or(lanes.quorums.quorum, |count| count / 2 + 1)
             - usize::from(is_holder(lanes.own_index));
-        let quorum_end = match count {
+        let compute_held_end = |state: &mut LaneState, count| match count {
             0 => lane.get_verified_end(),
             _ => state.compute_quorum_end(
                 lane,
@@ -187,6 +187,7 @@ impl Cutter {
                 timing.now_us,
             ),
         };
+        let quorum_end = compute_held_end(state, count);
         let late_us = timing.round_trip_us + PROMPT_MARGIN_US;
         let unacknowledged = lane.list_records(quorum_end).next();
         if unacknowledged
@@ -203,6 +204,15 @@ impl Cutter {
                         .optimistic_bytes
                         .max(hub_bytes)
                         .min(limits.credit_bytes.saturating_sub(super::MIN_CREDIT_BYTES))
+            }
+            // A liar that omits this lane's acknowledgments and one voter that lags would otherwise stop it.
+            SizeClass::Small
+                if hub_count.is_none()
+                    && limits.credit_bytes > super::MIN_CREDIT_BYTES
+                    && timing.now_us > state.last_range.0 + late_us =>
+            {
+                let held_end = compute_held_end(state, count - lanes.quorums.fault_bound);
+                quorum_end.max(held_end.min(lane.get_ordered_end() + super::MIN_CREDIT_BYTES))
             }
             SizeClass::Large if self.is_lane_paused(id, limits, timing) => 0,
             _ => quorum_end,

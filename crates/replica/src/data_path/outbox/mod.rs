@@ -35,6 +35,8 @@ const MAX_ADMISSION_WAIT_US: [u64; 2] = [250_000, 1_000_000];
 const MAX_WAIT_FACTOR: u64 = 3;
 /// Waits for a lane count only while batches commit, so a view change refuses nothing.
 const MAX_COMMIT_GAP_US: u64 = 100_000;
+/// Without a commit for this long, the leader may be late with every lane.
+const MAX_BYPASS_COMMIT_GAP_US: u64 = 30_000;
 /// For this long after a debtor's backlog was over its limit, all time counts. Overload can end one view after another.
 const OVERLOAD_MEMORY_US: u64 = 3_000_000;
 /// A small batch of this age is repeated in the own lane, since another carrier could delay it as long again.
@@ -638,14 +640,35 @@ impl Outbox {
 
     /// Repeats, in their order, the placements whose carrier `is_lost`.
     pub fn repeat_placements(&mut self, is_lost: impl Fn(BankId) -> bool, now_us: u64) {
-        let placements = self.classes.iter().flat_map(|class| class.placements.iter().rev());
-        let lost = placements
+        SizeClass::ALL.into_iter().for_each(|class| self.repeat_class_placements(class, &is_lost, now_us));
+    }
+
+    fn repeat_class_placements(&mut self, class: SizeClass, is_lost: impl Fn(BankId) -> bool, now_us: u64) {
+        let lost = self.classes[class as usize]
+            .placements
+            .iter()
+            .rev()
             .filter(|placement| self.find_placed(placement).is_some_and(|(_, carrier)| is_lost(carrier)));
         for (_, id) in Vec::from_iter(lost.copied()) {
             // A known loss is no sign of a short timeout, and must not double the next.
             self.entries.reset_attempts(id);
             self.repeat_entry(id, now_us);
         }
+    }
+
+    /// Runs while the leader is late with the own small lane. If it serves the others, this node hands off its batches,
+    /// since a new leader takes a handover. Returns true if that starts now.
+    pub fn bypass_own_lane(&mut self, now_us: u64) -> bool {
+        let is_due = now_us < self.last_commit_us + MAX_BYPASS_COMMIT_GAP_US
+            && !self.is_congested(now_us)
+            && self.carriers.get_open_bytes(self.own_bank, SizeClass::Small) > 0
+            && !self.carriers.is_avoided(self.own_bank, now_us);
+        if is_due {
+            let own_bank = self.own_bank;
+            self.carriers.avoid_carrier(own_bank, now_us);
+            self.repeat_class_placements(SizeClass::Small, |carrier| carrier == own_bank, now_us);
+        }
+        is_due
     }
 
     /// Nothing is late for a wait that a view change or a halt explains.
