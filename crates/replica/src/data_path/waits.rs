@@ -99,7 +99,11 @@ impl<S: Store> Replica<S> {
                 }
                 wait_us
             });
-        if waits_us[0] >= limits.proposal_us && self.outbox.bypass_own_lane(now_us) {
+        // Under a leader that sends its cuts, the wait must go on: it is the evidence for a complaint.
+        let newest =
+            self.chain.get_blocks().last().filter(|block| block.proposal.header.view == self.view.number);
+        let lacks_cuts = newest.is_some_and(|block| block.lanes.is_none());
+        if lacks_cuts && waits_us[0] >= limits.proposal_us * 2 / 3 && self.outbox.bypass_own_lane(now_us) {
             self.count_event("bypassed_lanes");
         }
         waits_us[0].max(waits_us[1]).max(self.measure_credit_wait_us())

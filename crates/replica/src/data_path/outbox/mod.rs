@@ -37,6 +37,8 @@ const MAX_WAIT_FACTOR: u64 = 3;
 const MAX_COMMIT_GAP_US: u64 = 100_000;
 /// Without a commit for this long, the leader may be late with every lane.
 const MAX_BYPASS_COMMIT_GAP_US: u64 = 30_000;
+/// The time that a handover takes. A bypass also ends with its view.
+const BYPASS_US: u64 = 1_000_000;
 /// For this long after a debtor's backlog was over its limit, all time counts. Overload can end one view after another.
 const OVERLOAD_MEMORY_US: u64 = 3_000_000;
 /// A small batch of this age is repeated in the own lane, since another carrier could delay it as long again.
@@ -113,6 +115,8 @@ pub(crate) struct Outbox {
     last_commit_us: u64,
     /// When a small batch of this node last left its own lane through a commit.
     own_lane_resolved_us: u64,
+    /// Until then, no small batch takes the own lane.
+    bypass_until_us: u64,
     /// When a quorum last received more of the own large lane.
     own_large_progress_us: u64,
     backlog_reviewed_us: u64,
@@ -148,6 +152,7 @@ impl Outbox {
             clock_us: 0,
             last_commit_us: 0,
             own_lane_resolved_us: 0,
+            bypass_until_us: 0,
             own_large_progress_us: 0,
             backlog_reviewed_us: 0,
             timers_started_us: 0,
@@ -546,8 +551,11 @@ impl Outbox {
         mut routes: Vec<Route>,
         now_us: u64,
     ) -> Vec<(BankId, SignedBatch)> {
+        let is_bypassed = class == SizeClass::Small && now_us < self.bypass_until_us;
+        routes.retain(|route| !is_bypassed || route.carrier != self.own_bank);
         self.apply_avoidance(&mut routes, now_us);
         let is_own_lane_timely = self.owns_lane
+            && !is_bypassed
             && (!self.carriers.is_avoided(self.own_bank, now_us)
                 || now_us < self.own_lane_resolved_us + MAX_HANDOFF_AGE_US);
         let has_alternative = routes.len() > self.fault_bound + 1;
@@ -656,19 +664,15 @@ impl Outbox {
         }
     }
 
-    /// Runs while the leader is late with the own small lane. If it serves the others, this node hands off its batches,
+    /// Runs while the leader sends this node no cuts and omits its small lane. If others' batches commit, this node hands off its batches,
     /// since a new leader takes a handover. Returns true if that starts now.
     pub fn bypass_own_lane(&mut self, now_us: u64) -> bool {
-        let is_due = now_us < self.last_commit_us + MAX_BYPASS_COMMIT_GAP_US
-            && !self.is_congested(now_us)
-            && self.carriers.get_open_bytes(self.own_bank, SizeClass::Small) > 0
-            && !self.carriers.is_avoided(self.own_bank, now_us);
-        if is_due {
-            let own_bank = self.own_bank;
-            self.carriers.avoid_carrier(own_bank, now_us);
-            self.repeat_class_placements(SizeClass::Small, |carrier| carrier == own_bank, now_us);
+        if now_us >= self.last_commit_us + MAX_BYPASS_COMMIT_GAP_US || self.is_congested(now_us) {
+            return false;
         }
-        is_due
+        let own_bank = self.own_bank;
+        self.repeat_class_placements(SizeClass::Small, |carrier| carrier == own_bank, now_us);
+        now_us >= std::mem::replace(&mut self.bypass_until_us, now_us + BYPASS_US)
     }
 
     /// Nothing is late for a wait that a view change or a halt explains.
@@ -678,6 +682,7 @@ impl Outbox {
 
     /// A view that has committed until its end explains no wait. Short terms would otherwise stop the timers for ever.
     pub fn enter_view(&mut self, now_us: u64) {
+        self.bypass_until_us = 0;
         self.release_postponed(u64::MAX, now_us);
         if now_us >= self.last_commit_us + MAX_COMMIT_GAP_US {
             self.restart_timers(now_us);
