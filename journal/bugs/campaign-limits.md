@@ -102,5 +102,19 @@ A failing seed passes after any change of timing, so a list of seeds showed neit
 
 With the shuffled order alone, seeds 1,000 to 24,999 had one miss (4849), and one failure of the reference model's allowance check (18475). The longest wait was 18 s, in seed 1590. In the later state, seeds 0 to 11,999 had one miss (9713), and the longest wait was 7.9 s. At 55aad83, seeds 12,000 to 23,999 had none, and the longest wait was 8.7 s.
 
-**9713 is open**, and `known_issue_rare_schedules_miss_a_limit_on_progress` runs its plan. One of seven voters is down, so the quorum needs all others. Under overload on 10 Mbit/s, one owner has ranges of up to 89 kB, whose six copies take 430 ms, and its votes wait behind them.
-The view timeout follows the median link's queue, which stays short, so correct leaders fail with "no commit". A timeout that follows the queue of the slowest link that the quorum needs has not been tried.
+## The five failures of the first 100,000 at ab09804
+
+Each has a scenario in `backlogs.rs` that fails without its fix, and `the_plans_of_rare_failures_keep_their_limits` runs the plans.
+
+| Plan | Failed runs | Cause | Fix |
+|---|---|---|---|
+| 9713 | 17 of 200 | The quorum needs every running voter, so an owner sends its whole window at once. No sample of the queue arrives during that burst, and the last status behind it has hardly waited. The window saw no delay, and ramped from 22 to 334 kB on 10 Mbit/s. | A status that the peer's newer one does not echo counts as queued since it left. |
+| 47009 | 34 of 200 | A twin cast prepare votes but no commit votes, so commits needed a voter with a slower link. The credit followed only prepare certificates, and stayed at 1 MiB. | A block that is uncommitted after a third of the view timeout lowers the credit, and takes it like an unprepared one. |
+| 81524 | 28 of 200 | A censoring voter acknowledged no lane with the victim's batches, and a slow voter lagged. Those lanes had no quorum, while the others kept the slow voter behind. | A late small lane that n - 2f voters hold gets 8 KiB for each round trip and 40 ms. The others pull it. |
+| 63721 | 6 of 200 | Each node sent all its waiting motions to each new leader, and repeated them. That filled the leader's link in every view: with 600 motions on 10 Mbit/s, none committed in 5 s. | A node forwards and times only as many as one block takes. |
+| 74605 | 58 of 200 | With `target_block_bytes = 1`, a correct leader could not order the least credit that owners expect, so views ended and batches were repeated. | After a quarter of a timeout of full cuts, the next one may take the least credit of every lane. |
+
+**What failed.** For 63721, one budget for the motions of all unprepared blocks, with timers that restart while the leader orders other motions, took 4.6 s and six views for those 600, against 3.3 s and five.
+One motion at a time for each node took over 5 s. For 47009, counting every uncommitted block against a low credit left as many view changes, 18 in 4 s.
+
+**Remaining.** While the quorum needs a voter with 40% of the others' link and the load exceeds it, views still end three or four times a second. The ledger commits at that link's rate, and no batch waits 2 s.
