@@ -383,7 +383,9 @@ fn a_cut_names_what_a_quorum_holds_and_a_little_more_of_a_prompt_small_lane() {
         (150, ["abc", "ab"], 0, "abcdef"),
         (150, ["", ""], 100_000, ""),
         (150, ["abc", "ab"], 100_000, "ab"),
-        (150, ["abc", "xbc"], 100_000, ""),
+        (150, ["xbc", "xbc"], 100_000, ""),
+        // A late lane that n - 2f voters hold gets the least credit.
+        (150, ["abc", "xbc"], 100_000, "ab"),
         (LARGE_TRANSFER_COUNT, ["a", ""], 0, ""),
         (LARGE_TRANSFER_COUNT, ["a", "ab"], 0, "a"),
         (LARGE_TRANSFER_COUNT, ["a", "ab"], RETENTION_US, ""),
