@@ -164,6 +164,11 @@ Commit 1c13dc2, one run each, on the busiest machines so far: the median had 0.7
 
 The rates hold, but p99 is above 200 ms and above Jolteon's. The first second still has a p99 of 1.4 s without huge pages.
 
+## Question 7
+
+One client thread ends near 28,000 batches/s, so the largest bank's tail in question 6 may have been its load process. Busy banks now get several clients, and a client spreads over several substitutes.
+On one machine, loopback clients bypass the budgets that limit a substitute, and 31 nodes at these rates do not fit. Which banks are slow now, and why, at the two target rates, with a site paused, and with 44% from one bank?
+
 ## What stands in the way
 
 1. **A busy bank on a slow node.** A quorum commits a block in 75 to 86 ms, whatever the last machines do. But at 150,000 the largest bank had a p99 of 10 s and six others of 1.7 to 3.9 s, against 0.5 s for the median bank.
