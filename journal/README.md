@@ -15,6 +15,7 @@ Each file records one design decision: the problem, every option with its number
 - [Catch-up on slow links and among hostile members](catch-up-transfers.md)
 - [Budgets that another member can spend](member-budgets.md)
 - [Freezes and suspensions](freeze-and-suspend.md)
+- [The queue, offsetting and payment versus payment](queue-and-offsetting.md)
 - [The order of leaders](leader-order.md)
 - [Detecting a silent leader or carrier](silent-leaders.md)
 - [When a commit vote leaves](commit-votes.md)

@@ -1,11 +1,11 @@
 //! The waiting transfers of one debtor, in the order of a read.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
 use meridel_types::{Currency, Hash, Outcome, Priority, QueuedTransfer, Uetr, compute_queue_hash};
 
-use super::pairing::TradeKeys;
+use super::pairing::{SortedLeg, compute_trade_key, sort_legs};
 
 /// The sort key of a debtor's list. Transfers with one key are in ledger order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +29,7 @@ impl Section {
 struct Record {
     queued: QueuedTransfer,
     hash: Hash,
-    trade_keys: Option<TradeKeys>,
+    trade_key: Option<Hash>,
 }
 
 /// A waiting transfer. It repeats the fields that each resolution reads, so that a scan follows no pointer.
@@ -48,7 +48,7 @@ pub(super) struct Waiting {
 impl Waiting {
     /// `creditor` is a member index, and the amount is at most `MAX_WAITING_AMOUNT`.
     pub fn new(queued: QueuedTransfer, creditor: usize) -> Self {
-        let (currency, trade_keys) = (queued.transfer.currency, TradeKeys::from_leg(&queued));
+        let (currency, trade_key) = (queued.transfer.currency, compute_trade_key(&queued));
         Self {
             amount: queued.transfer.amount as i64,
             expires_at_ms: queued.expires_at_ms,
@@ -56,8 +56,8 @@ impl Waiting {
             currency,
             mark: Some(queued.outcome).filter(|outcome| outcome.is_final()),
             creditor: creditor as u32,
-            section: trade_keys.map_or(Section::from_account(currency, queued.priority), |_| Section::Legs),
-            record: Arc::new(Record { hash: queued.compute_hash(), queued, trade_keys }),
+            section: trade_key.map_or(Section::from_account(currency, queued.priority), |_| Section::Legs),
+            record: Arc::new(Record { hash: queued.compute_hash(), queued, trade_key }),
         }
     }
 
@@ -69,8 +69,8 @@ impl Waiting {
         &self.record.queued
     }
 
-    pub fn find_trade_keys(&self) -> Option<&TradeKeys> {
-        self.record.trade_keys.as_ref()
+    pub fn find_trade_key(&self) -> Option<Hash> {
+        self.record.trade_key
     }
 }
 
@@ -78,6 +78,7 @@ impl Waiting {
 pub(super) struct BankQueue {
     transfers: Vec<Waiting>,
     uetrs: HashSet<Uetr>,
+    sorted_legs: OnceLock<Arc<[SortedLeg]>>,
 }
 
 impl BankQueue {
@@ -89,9 +90,8 @@ impl BankQueue {
         self.uetrs.contains(&uetr)
     }
 
-    /// Returns the index of the first leg, or the length of the list.
-    pub fn find_legs_start(&self) -> usize {
-        self.transfers.partition_point(|waiting| waiting.section < Section::Legs)
+    pub fn get_sorted_legs(&self) -> &[SortedLeg] {
+        self.sorted_legs.get_or_init(|| sort_legs(&self.transfers).into())
     }
 
     /// Returns the queue of each account that has one, with its start index in the list.
@@ -117,6 +117,7 @@ impl BankQueue {
 
     /// `waiting` must be later in the ledger than each transfer of its section.
     pub fn insert_transfer(&mut self, waiting: Waiting) {
+        self.sorted_legs.take();
         self.uetrs.extend(waiting.get_transfer().transfer.uetr);
         self.transfers.insert(self.find_section_end(waiting.section), waiting);
     }
@@ -130,6 +131,7 @@ impl BankQueue {
 
     /// Moves transfers to `ended`. `endings` has their ascending indexes and their outcomes.
     pub fn end_transfers(&mut self, endings: &[(usize, Outcome)], ended: &mut Vec<QueuedTransfer>) {
+        self.sorted_legs.take();
         let (mut endings, mut indexes) = (endings.iter().peekable(), 0..);
         self.transfers.retain(|waiting| {
             let index = indexes.next();

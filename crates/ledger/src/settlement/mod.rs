@@ -1,6 +1,6 @@
 //! Transfers that wait, and the resolution that ends them.
 //!
-//! Rule: docs/protocol.md#the-queue. Tests: tests/queue.rs, tests/trades.rs and crates/reference/tests/queue.rs.
+//! Rule: docs/architecture.md#the-queue. Tests: tests/queue/.
 
 mod bank_queue;
 mod offsetting;

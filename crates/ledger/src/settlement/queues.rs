@@ -61,6 +61,10 @@ impl Queues {
         self.list_queues().map(|(debtor, queue)| (debtor, queue.get_transfers().len()))
     }
 
+    pub(super) fn find_queue(&self, debtor: usize) -> Option<&BankQueue> {
+        self.by_debtor.get(&debtor).map(Arc::as_ref)
+    }
+
     fn get_waiting(&self, debtor: usize) -> &[Waiting] {
         self.by_debtor.get(&debtor).map_or(&[], |queue| queue.get_transfers())
     }
