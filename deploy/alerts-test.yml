@@ -310,6 +310,19 @@ tests:
           - exp_labels: { severity: warning, member: B001ZZT0 }
             exp_annotations:
               summary: "B001ZZT0 is suspended, so payments to it are rejected."
+  - interval: 1m
+    input_series:
+      - { series: meridel_waiting_transfers, values: 383x4 384x4 0x4 }
+      - { series: meridel_ledger_waiting_transfers, values: 12287x9 12288x4 }
+    alert_rule_test:
+      - { alertname: MeridelQueueNearlyFull, eval_time: 4m }
+      - alertname: MeridelQueueNearlyFull
+        eval_time: 7m
+        exp_alerts: &queue_nearly_full
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "This bank's queue or the ledger's is three quarters full. Beyond the limit, a transfer that would wait is rejected."
+      - { alertname: MeridelQueueNearlyFull, eval_time: 13m, exp_alerts: *queue_nearly_full }
   # The count rises faster than it falls: newly found damage outpaces the repair.
   - interval: 1m
     input_series:

@@ -133,6 +133,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "This bank is frozen, so each of its transfers is rejected. If nobody meant that, its payment key is stolen."
+      - alert: MeridelQueueNearlyFull
+        expr: meridel_waiting_transfers >= 384 or meridel_ledger_waiting_transfers >= 12288
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "This bank's queue or the ledger's is three quarters full. Beyond the limit, a transfer that would wait is rejected."
       - alert: MeridelBankSuspended
         expr: meridel_suspended == 1
         labels: { severity: critical }

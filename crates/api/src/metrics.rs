@@ -247,6 +247,16 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
             "1 while this node's bank is suspended",
             status.get_controls(status.bank).is_suspended.into(),
         ),
+        (
+            "waiting_transfers",
+            "This bank's transfers that wait for funds or for the other leg of a trade",
+            status.local.waiting_counts.get(&status.bank).map_or(0, |count| *count as u64),
+        ),
+        (
+            "ledger_waiting_transfers",
+            "The waiting transfers of all members",
+            status.local.waiting_counts.values().sum::<usize>() as u64,
+        ),
         ("leader", "1 if this node leads the current view", (status.leader == status.bank).into()),
         ("data_loss", "1 while this node knows that it lost data", status.data_loss_id.is_some().into()),
         (

@@ -195,6 +195,8 @@ define_formats! {
         pub is_minute_allowance_used: bool,
         /// The members that are frozen or suspended.
         pub restricted_members: BTreeMap<BankId, Controls>,
+        /// The number of waiting transfers of each member that has any.
+        pub waiting_counts: BTreeMap<BankId, usize>,
         /// The wall clock of each connected voter, this node included, minus one common reference clock.
         pub clock_offsets_ms: BTreeMap<BankId, i128>,
         pub latencies: BTreeMap<LatencyStage, LatencyHistogram>,

@@ -82,7 +82,13 @@ impl<S: Store> Replica<S> {
                     self.release_committed_item(&key);
                     key
                 }
-                EntryBody::Resolution { .. } => continue,
+                EntryBody::Resolution { transfers } => {
+                    let settled_count = entry.count_settled_transfers();
+                    self.count_event("resolutions");
+                    self.add_to_counter("settled_waiting_transfers", settled_count as u64);
+                    self.add_to_counter("unpaid_waiting_transfers", (transfers.len() - settled_count) as u64);
+                    continue;
+                }
             };
             self.requests.complete_waiters(&key, position, Some(entry));
         }

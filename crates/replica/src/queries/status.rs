@@ -98,6 +98,7 @@ impl<S: Store> Replica<S> {
                 latencies: self.latency.get_histograms().clone(),
                 filter_bytes: self.store.get_filter_bytes(),
                 read_marker_count: self.inline_work.count_markers() as u64,
+                waiting_counts: ledger.list_waiting_counts(),
                 restricted_members: ledger.list_restricted_members(),
                 is_minute_allowance_used: ledger
                     .is_minute_allowance_used(self.config.bank, now.unix_ms.max(ledger.get_time_ms())),
