@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use meridel_client::get_unix_ms;
-use meridel_types::MAX_MEMBER_COUNT;
+use meridel_types::{MAX_BANK_WAITING_COUNT, MAX_MEMBER_COUNT};
 
 use crate::{
     cluster::{Cluster, ClusterOptions, ClusterPlan, read_strategy},
@@ -90,6 +90,8 @@ struct Run<'a> {
     history_path: Option<&'a Path>,
     drops_refused: bool,
     gateways: Option<GatewayPlan>,
+    /// For each bank.
+    waiting_count: u16,
     /// The allowance that the load needs, or 0 to leave it as it is.
     daily_bytes: u64,
     /// By bank index, unless `--clients-per-bank` is set.
@@ -148,6 +150,10 @@ impl Run<'_> {
         cluster.ensure_allowance(self.daily_bytes)?;
         if let Some(GatewayPlan { program, banks, format }) = &self.gateways {
             cluster.start_gateways(program, banks, *format)?;
+        }
+        if self.waiting_count > 0 {
+            let count = cluster.fill_queues(self.waiting_count.into(), duration_us)?;
+            eprintln!("{count} transfers wait");
         }
         let options = SessionOptions {
             client_counts: &Vec::from_iter(
@@ -221,6 +227,9 @@ pub struct BenchArguments {
     /// The `meridel` program that runs the gateways [default: this program].
     #[arg(long, value_name = "FILE", requires = "gateway")]
     gateway_program: Option<PathBuf>,
+    /// Before time zero, each bank queues this many transfers that never settle.
+    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=MAX_BANK_WAITING_COUNT as i64))]
+    waiting_transfers: u16,
     #[command(flatten)]
     workload: WorkloadOptions,
     #[command(flatten)]
@@ -238,6 +247,7 @@ pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
         debtors,
         gateway,
         gateway_program,
+        waiting_transfers: waiting_count,
         mut workload,
         faults,
         new_cluster,
@@ -265,6 +275,7 @@ pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
     Run {
         target: &target,
         duration_us,
+        waiting_count,
         faults,
         history_path,
         drops_refused,
@@ -321,6 +332,7 @@ pub fn run_scenario(arguments: RunArguments) -> Result<Record> {
         history_path: history.as_deref(),
         drops_refused: false,
         gateways: None,
+        waiting_count: 0,
         daily_bytes: 0,
         client_counts: vec![1; cluster.get_voter_count()],
     }

@@ -8,6 +8,7 @@ mod governance;
 mod options;
 mod resources;
 mod strategy;
+mod waiting;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -47,9 +47,14 @@ impl BatchSigner {
         atomic: bool,
         transfers: Vec<Transfer>,
     ) -> SignedBatch {
-        let Self { chain_id, date, expires_at_ms, .. } = *self;
-        let debtor = self.bank_ids[bank];
-        Batch { atomic, ..Batch::new(chain_id, debtor, batch_id, date, transfers, expires_at_ms) }
-            .sign(&self.payment_keys[&bank])
+        self.add_signature(bank, Batch { atomic, ..self.build_batch(bank, batch_id, transfers) })
+    }
+
+    pub fn build_batch(&self, bank: usize, batch_id: String, transfers: Vec<Transfer>) -> Batch {
+        Batch::new(self.chain_id, self.bank_ids[bank], batch_id, self.date, transfers, self.expires_at_ms)
+    }
+
+    pub fn add_signature(&self, bank: usize, batch: Batch) -> SignedBatch {
+        batch.sign(&self.payment_keys[&bank])
     }
 }
