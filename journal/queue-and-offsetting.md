@@ -21,7 +21,7 @@ The [rules](../docs/architecture.md#the-queue) had been specified and run agains
 - **A transfer that lacks funds and would also overflow its creditor** does not wait. It fails another check than that of funds.
 - **A pair without funds stays a pair** for that pass. Its earlier leg is not offered to a later mirror image, so the matching depends on no balance.
 - **The duplicate window.** It reached back to the last *batch* before a reset of time. A resolution can settle a UETR days after the last batch, so state sync would have forgotten that UETR. A resolution now counts as a batch there (mutant 54).
-- **The size of a snapshot.** Only the ledger was bounded, at 8 MiB, on the assumption that its three entries have 2 MiB each. Full queues and a full resolution could exceed a message, so the bound now covers the entries too.
+- **More than 32 members.** Any 32 can fill the ledger's 16,384 for up to seven days, and others then get `queue_full`. Shares would leave each of 10,000 members one transfer. Funded payments are not affected, an alert fires, and a suspension ends a member's transfers.
 
 ## What a block costs
 

@@ -60,6 +60,7 @@ def test_every_file_and_section_has_a_test():
     }
     assert {name: set(content) for name, content in VECTORS.items()} == {
         "encodings": {"valid", "invalid_binary", "invalid_json"},
+        "queue": {"valid"},
         "merkle": {"leaves", "roots_by_size", "inclusion", "consistency"},
         "signatures": {"signing", "verification", "keys"},
         **dict.fromkeys(LEDGERS, ledger_sections),

@@ -25,6 +25,11 @@ fn random_schedules_keep_every_promise() {
         Mark::BankUnfrozen,
         Mark::MemberSuspended,
         Mark::MessageDelivered,
+        Mark::GridlockResolved,
+        Mark::TradeSettled,
+        Mark::QueueAcrossEpoch,
+        Mark::QueueInHalt,
+        Mark::QueueInSnapshot,
     ] {
         assert!(report.coverage.get_count(mark) > 0, "no schedule reached {mark:?}");
     }

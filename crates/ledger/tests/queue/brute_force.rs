@@ -38,6 +38,8 @@ fn list_feasible_sets(opening: &[i64], queues: &Queues) -> Vec<Vec<usize>> {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+
     #[test]
     fn the_settled_set_is_feasible_and_contains_every_feasible_set(
         opening in vec(-3..8i64, BANK_COUNT),

@@ -8,7 +8,7 @@ use crate::{
     get_cases, load_vectors, parse_bytes,
 };
 
-fn build_case<T: Serialize + BorshSerialize>(type_name: &str, value: &T, digests: Value) -> Value {
+pub fn build_case<T: Serialize + BorshSerialize>(type_name: &str, value: &T, digests: Value) -> Value {
     json!({"type": type_name, "json": value, "binary": hex::encode(encode(value)), "digests": digests})
 }
 
@@ -194,7 +194,7 @@ fn generate_vectors() -> Value {
     })
 }
 
-fn check_case<T: BorshDeserialize + DeserializeOwned + PartialEq + std::fmt::Debug>(case: &Value) {
+pub fn check_case<T: BorshDeserialize + DeserializeOwned + PartialEq + std::fmt::Debug>(case: &Value) {
     if let Some(json) = case.get("json") {
         assert_eq!(decode::<T>(&parse_bytes(&case["binary"])).unwrap(), crate::parse::<T>(json));
     } else if let Some(text) = case["text"].as_str() {

@@ -7,6 +7,7 @@ mod common;
 mod encodings;
 mod ledger;
 mod merkle;
+mod queue;
 mod signatures;
 
 use serde::de::DeserializeOwned;
