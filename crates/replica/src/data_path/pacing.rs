@@ -17,8 +17,6 @@ const TARGET_QUEUE_US: u64 = 40_000;
 const WITHHELD_CREDIT_FACTOR: u64 = 8;
 /// From this round trip on, waiting for each certificate costs more than overlapping blocks does.
 pub(crate) const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
-/// A block costs each node time in proportion to the voters. See journal/routing.md.
-pub(crate) const INTERVAL_PER_VOTER_US: u64 = 150;
 /// A commit vote then shares the packet of a later prepare vote.
 const BLOCKS_PER_PREPARE_TIME: u64 = 3;
 /// While most links have this queue, blocks get rarer until each voter's votes and status are a small part of one.
@@ -27,7 +25,12 @@ const EFFICIENT_BYTES_PER_VOTER: u64 = 1_800;
 /// In blocks for each 100 s.
 const MIN_BLOCK_RATE: u64 = 1_600;
 const MAX_BLOCK_RATE: u64 = 20_000;
-const MAX_TREE_INTERVAL_US: u64 = 60_000;
+/// With trees the interval is this part of the prepare time beyond a round trip, up to a multiple of the least one.
+const TREE_INTERVAL_PERCENT: u64 = 66;
+/// Hubs whose packets wait in queues need longer, because their packets cost the same for any block.
+const TREE_QUEUE_FACTOR: u64 = 2;
+const MAX_TREE_INTERVAL_FACTOR: u64 = 4;
+const MIN_TREE_INTERVAL_LIMIT_US: u64 = 60_000;
 const WIDE_AREA_DEPTH: u64 = 12;
 /// Overlapping small blocks on a local network costs more than it gains. Large ones overlap sending and executing.
 const LARGE_BLOCK_BYTES: usize = 96 << 10;
@@ -154,13 +157,20 @@ impl Pacing {
         }
     }
 
+    pub fn compute_min_interval_us(&self) -> u64 {
+        self.quorums.compute_min_interval_us()
+    }
+
     /// Returns the least time between two blocks.
     pub fn choose_interval_us(&self, settings: &Settings, timing: &Timing) -> u64 {
-        let mut interval_us = INTERVAL_PER_VOTER_US * self.get_voter_count();
+        let mut interval_us = self.compute_min_interval_us();
         if self.quorums.hub_count.is_some() {
             // A hub's work for each block does not fall with the load, and shows in the prepare time.
-            interval_us =
-                interval_us.max(MAX_TREE_INTERVAL_US.min(self.smoothed_prepare_us / BLOCKS_PER_PREPARE_TIME));
+            let work_us = self.smoothed_prepare_us.saturating_sub(timing.round_trip_us);
+            let max_us = MIN_TREE_INTERVAL_LIMIT_US.max(MAX_TREE_INTERVAL_FACTOR * interval_us);
+            let queue_us = self.smoothed_link_queue_us.saturating_sub(TARGET_LINK_QUEUE_US);
+            interval_us = max_us
+                .min(interval_us.max(work_us * TREE_INTERVAL_PERCENT / 100) + TREE_QUEUE_FACTOR * queue_us);
         } else if self.has_lanes && timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US {
             // Bursts lengthen the prepare time, so only a queue on the link may lengthen the interval much.
             let max_us = timing.inbound_queue_us.max(timing.round_trip_us / 2);

@@ -138,6 +138,7 @@ impl Fixture {
         let proposal =
             Proposal { header, signature, routing: VoteRouting::All, justification: None, payload };
         let block = Block {
+            pulled_ranges: Vec::new(),
             reference: BlockRef::from_header(&header),
             proposal: Arc::new(proposal),
             justification: None,

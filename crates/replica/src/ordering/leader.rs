@@ -148,12 +148,18 @@ impl<S: Store> Replica<S> {
         }
         self.cutter.suspend_optimism(&self.list_stalling_owners(), timing.now_us);
         let owner_count = self.get_other_hubs().len() + 1;
+        let branch = self.chain.get_branch(parent_key).flat_map(|block| &block.pulled_ranges);
+        let mut incomplete = self.lanes.skip_pulled_ranges(branch);
+        // The range may be false, or its lane may have restarted since.
+        incomplete.retain(|_| timing.now_us < self.view.started_us + timing.timeout_us / 2);
+        self.cutter.set_incomplete_lanes(incomplete);
         let limits = CutLimits {
             credit_bytes: self.pacing.get_credit_bytes(),
             optimistic_bytes: self.pacing.compute_limits().optimistic_bytes,
             block_bytes: self.view.cut_budget.choose_limit_bytes(block_bytes as u64, owner_count, &timing),
             prepare_us: self.pacing.get_prepare_us(),
             view_started_us: self.view.started_us,
+            packet_wait_us: u64::from(self.overlay.has_trees()) * self.choose_block_interval_us(),
         };
         // Commit votes can need a slower voter than prepare votes do, so a block with a late commit takes credit too.
         let certified = self.epoch.signer.get_highest().get_rank();

@@ -285,7 +285,12 @@ impl<S: Store> Replica<S> {
     ) -> Fallible {
         let (header, statement) = (proposal.header, self.build_leader_statement(proposal));
         let (key, byte_count) = (compute_block_key(&header), proposal.payload.compute_encoded_length());
-        let (lanes, contents) = lanes.unzip();
+        let ((mut lanes, contents), mut pulled_ranges) = (lanes.unzip(), Vec::new());
+        for content in contents.iter().flatten().filter(|content| !content.is_held) {
+            let held = self.lanes.find_held_part(content, &header.parent_hash);
+            lanes.iter_mut().for_each(|lanes| lanes.held_ranges.extend(held));
+            pulled_ranges.extend(self.overlay.has_trees().then_some((content.range, header.parent_hash)));
+        }
         let stripped = match proposal.justification {
             Some(_) => {
                 Arc::new(Proposal { justification: None, payload: proposal.payload.clone(), ..**proposal })
@@ -312,6 +317,7 @@ impl<S: Store> Replica<S> {
             reference: BlockRef::from_header(&header),
             byte_count,
             lanes,
+            pulled_ranges,
             proposal: stripped,
             justification,
             executed,

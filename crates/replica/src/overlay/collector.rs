@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use meridel_types::{MultiSignature, Rank, SignerSet, Statement, StatementKind, VoterIndex};
 
-/// For each level of the subtree, from the first vote that has not been sent.
+/// For each level of the subtree, from the first vote that has not been sent. A longer block interval replaces it.
 const MAX_WAIT_US: u64 = 20_000;
 /// A sender is silent once it has missed an aggregate this long ago, and has not voted since.
 const SILENCE_US: u64 = 300_000;
@@ -27,7 +27,8 @@ struct Collection {
 pub(crate) struct Collector {
     /// The parent and its children, each with the time of the first aggregate that has lacked it since its last vote.
     senders: BTreeMap<VoterIndex, Option<u64>>,
-    max_wait_us: u64,
+    level_count: u64,
+    block_interval_us: u64,
     collections: BTreeMap<(Rank, StatementKind), Collection>,
 }
 
@@ -35,7 +36,12 @@ impl Collector {
     /// `level_count` is 2 if a child has children.
     pub fn new(senders: impl Iterator<Item = VoterIndex>, level_count: u64) -> Self {
         let senders = senders.map(|voter| (voter, None)).collect();
-        Self { senders, max_wait_us: level_count * MAX_WAIT_US, collections: BTreeMap::new() }
+        Self { senders, level_count, ..Self::default() }
+    }
+
+    /// Slow machines lengthen the interval, and each late vote would cost them a further aggregate.
+    pub fn set_block_interval_us(&mut self, interval_us: u64) {
+        self.block_interval_us = interval_us;
     }
 
     pub fn has_sender(&self, voter: VoterIndex) -> bool {
@@ -66,7 +72,7 @@ impl Collector {
             && votes.signers.iter().all(|voter| !collection.signers.contains(voter))
         {
             if collection.unsent.is_empty() {
-                collection.deadline_us = now_us + self.max_wait_us;
+                collection.deadline_us = now_us + self.level_count * MAX_WAIT_US.max(self.block_interval_us);
             }
             collection.senders.insert(sender);
             votes.signers.iter().for_each(|voter| _ = collection.signers.insert(voter));

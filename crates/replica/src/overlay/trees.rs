@@ -131,12 +131,23 @@ impl<S: Store> Replica<S> {
     /// Sends the subtree's votes that are due, and returns when the next ones are.
     pub(crate) fn send_subtree_votes(&mut self) -> Option<u64> {
         let now_us = self.now.monotonic_us;
+        if self.overlay.has_trees() {
+            self.collector.set_block_interval_us(self.choose_block_interval_us());
+        }
         for (statement, parts) in self.collector.take_due_votes(self.compute_tally_floor(), now_us) {
+            // Only the leader, which looks for missing voters, has a use for a child's votes after the certificate.
+            let is_late = !self.is_new_certificate(statement.kind, statement.get_rank())
+                && parts.iter().all(|(sender, _)| self.epoch.get_bank(*sender) != self.config.bank);
+            let leader = self.epoch.find_leader(statement.view);
+            if is_late && (statement.kind == StatementKind::Commit || leader == self.config.bank) {
+                continue;
+            }
             let Some(votes) = self.combine_valid_votes(&statement, parts) else { continue };
             let recipients = match self.overlay.get_parent() {
                 Some(parent) => vec![parent],
+                None if is_late => vec![leader],
                 None => {
-                    let banks = self.list_hubs_and_leader(self.epoch.find_leader(statement.view));
+                    let banks = self.list_hubs_and_leader(leader);
                     banks.iter().for_each(|bank| self.packets.schedule_packet(*bank, now_us));
                     banks
                 }

@@ -6,7 +6,6 @@ use meridel_types::{BankId, decode};
 
 use crate::{
     Channel, Fallible, Fragment, Message, Output, Proposal, Replica, Store,
-    data_path::pacing::INTERVAL_PER_VOTER_US,
     ordering::{deferred::DeferredMessage, proposals::MAX_BLOCK_BYTES},
     peers::{
         fragments::Assembled,
@@ -65,7 +64,7 @@ impl<S: Store> Replica<S> {
             Message::Handoff { .. } => MESSAGE_COSTS[message.get_channel() as usize],
             _ => 0,
         };
-        let interval_us = INTERVAL_PER_VOTER_US * self.epoch.membership.get_voter_count() as u64;
+        let interval_us = self.pacing.compute_min_interval_us();
         let allowed_bytes = ROUTINE_BYTES_PER_BLOCK.min(BYTES_PER_MS * interval_us / 1000);
         cost_bytes - routine_bytes
             + (routine_bytes as u64 * allowed_bytes).div_ceil(ROUTINE_BYTES_PER_BLOCK) as usize

@@ -163,6 +163,9 @@ impl<S: Store> Replica<S> {
         if let Some((bank, _)) = next {
             self.peers.last_pinged[usize::from(is_voter)] = Some(bank);
             self.send_ping(bank);
+            if self.overlay.has_trees() {
+                self.send_health_report(vec![bank]);
+            }
         }
     }
 

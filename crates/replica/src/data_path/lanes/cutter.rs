@@ -57,6 +57,8 @@ pub(crate) struct CutLimits {
     pub prepare_us: u64,
     /// Acknowledgments go to this node only from here on.
     pub view_started_us: u64,
+    /// What an acknowledgment may wait for its packet, beyond `PROMPT_MARGIN_US`.
+    pub packet_wait_us: u64,
 }
 
 #[derive(Debug, Default)]
@@ -64,6 +66,8 @@ pub(crate) struct Cutter {
     states: BTreeMap<LaneId, LaneState>,
     /// The lane that goes first in the next block.
     first_index: usize,
+    /// The lanes of which this node may hold only what earlier blocks have ordered.
+    incomplete: Vec<LaneId>,
 }
 
 impl LaneState {
@@ -109,7 +113,11 @@ impl Cutter {
             Some((LaneId::new(*indexes.get(&id.owner.into())?, id.class), state))
         };
         let states = std::mem::take(&mut self.states).into_iter().filter_map(translate_state).collect();
-        *self = Self { states, first_index: 0 };
+        *self = Self { states, ..Self::default() };
+    }
+
+    pub fn set_incomplete_lanes(&mut self, lanes: Vec<LaneId>) {
+        self.incomplete = lanes;
     }
 
     /// Runs after the hubs have changed.
@@ -188,7 +196,7 @@ impl Cutter {
             ),
         };
         let quorum_end = compute_held_end(state, count);
-        let late_us = timing.round_trip_us + PROMPT_MARGIN_US;
+        let late_us = timing.round_trip_us + PROMPT_MARGIN_US + limits.packet_wait_us;
         let unacknowledged = lane.list_records(quorum_end).next();
         if unacknowledged
             .is_some_and(|record| timing.now_us > record.verified_us.max(limits.view_started_us) + late_us)
@@ -238,8 +246,10 @@ impl Cutter {
         }
         let (mut candidates, indexed) = (Vec::new(), lanes.lanes.iter().enumerate());
         for (index, (id, lane)) in indexed.cycle().skip(self.first_index).take(lane_count) {
-            if let Some(first) =
-                lane.list_records(lane.get_ordered_end()).next().filter(|_| budgets[index] > 0)
+            if let Some(first) = lane
+                .list_records(lane.get_ordered_end())
+                .next()
+                .filter(|_| budgets[index] > 0 && !self.incomplete.contains(&id))
             {
                 let end = self.compute_proposable_end(lanes, id, limits, timing);
                 candidates.extend((first.end <= end).then_some((index, id, lane, end)));

@@ -33,6 +33,7 @@ impl Lanes {
         });
         let unused = lanes.into_iter().filter(|(_, lane)| lane.count_unused_bytes() > 0);
         self.replaced.extend(unused.map(|(id, lane)| (id, (lane, now_us))));
+        self.pulled_commits.retain(|id, _| self.lanes.get(*id).is_some());
         self.reported = (None, vec![0; self.lanes.get_count()]);
     }
 

@@ -10,6 +10,7 @@ mod hubs;
 mod lane;
 mod lane_set;
 mod parking;
+mod pulled;
 mod referenced;
 mod references;
 mod sender;
@@ -29,6 +30,7 @@ use lane_set::LaneSet;
 use meridel_ledger::{Ledger, Unorderable, Wait};
 use meridel_types::{BatchKey, Hash, Membership, SignedBatch};
 use parking::Parking;
+pub(crate) use pulled::PulledRange;
 pub(crate) use referenced::DueReference;
 use sender::Sender;
 use verification::Slice;
@@ -87,6 +89,15 @@ impl Quorums {
         self.hub_count.map_or(self.fault_bound, |count| count.saturating_sub(1) / 3)
     }
 
+    /// Returns the least block interval. A block costs a hub a few packets for each other hub, and every voter time in
+    /// proportion to the signers of its certificates. See journal/routing.md and journal/hubs-and-trees.md.
+    pub fn compute_min_interval_us(&self) -> u64 {
+        match self.hub_count {
+            Some(hub_count) => 700 * hub_count as u64 + 50 * self.voter_count as u64,
+            None => 150 * self.voter_count as u64,
+        }
+    }
+
     /// Returns the largest credit, which is also the largest send window, if the load needs `total_bytes` in all lanes.
     pub fn compute_max_credit_bytes(&self, total_bytes: u64) -> u64 {
         let [idle_bytes, loaded_bytes] = [*MAX_TOTAL_BYTES.start(), total_bytes.min(*MAX_TOTAL_BYTES.end())]
@@ -136,6 +147,7 @@ pub(crate) struct Lanes {
     senders: Vec<Sender>,
     are_acknowledgments_new: bool,
     parking: Parking,
+    pulled_commits: BTreeMap<LaneId, PulledRange>,
     /// The voter that last got this node's acknowledgments, the ends in those, and when all are repeated.
     reported: (Option<usize>, Vec<u64>),
     next_report_us: u64,
@@ -169,6 +181,7 @@ impl Lanes {
             senders: Vec::new(),
             are_acknowledgments_new: false,
             parking: Parking::default(),
+            pulled_commits: BTreeMap::new(),
             reported: (None, Vec::new()),
             next_report_us: 0,
             next_reminder_us: 0,
@@ -204,6 +217,11 @@ impl Lanes {
         let lanes = std::mem::take(&mut self.lanes).into_lanes();
         let lanes = lanes.filter_map(|(id, lane)| Some((voter_map.translate_lane(id)?, lane))).collect();
         self.senders.iter_mut().for_each(|sender| sender.translate_voters(own_index, voter_map));
+        let translate_commit = |(id, (range, salt)): (LaneId, PulledRange)| {
+            voter_map.translate_lane(id).map(|lane| (lane, (LaneRange { lane, ..range }, salt)))
+        };
+        self.pulled_commits =
+            std::mem::take(&mut self.pulled_commits).into_iter().filter_map(translate_commit).collect();
         (self.replaced, self.parking, self.leaders) = Default::default();
         (self.epoch, self.quorums, self.table, self.own_index) = (self.epoch + 1, quorums, table, own_index);
         self.arrange_lanes(lanes, 0);

@@ -8,6 +8,7 @@ const OWNER: usize = 0;
 const LEADER: usize = 1;
 const SALT: Hash = Hash([9; 32]);
 const LIMITS: CutLimits = CutLimits {
+    packet_wait_us: 0,
     credit_bytes: 1 << 20,
     optimistic_bytes: 16 << 10,
     block_bytes: 1 << 20,
