@@ -185,7 +185,7 @@ tests:
               summary: "A delivered message cannot be opened. The log names its position. If the access key was replaced, list the earlier one in old_access_keys."
   - interval: 1m
     input_series:
-      - { series: 'meridel_gateway_queued_transfers', values: 400x9 401x9 }
+      - { series: 'meridel_gateway_queued_transfers', values: 383x9 384x9 }
     alert_rule_test:
       - { alertname: MeridelGatewayQueueNearlyFull, eval_time: 9m }
       - alertname: MeridelGatewayQueueNearlyFull
@@ -193,7 +193,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: "The bank has over 400 of at most 512 waiting transfers. Fund it, or cancel some: at the limit, further ones are rejected with AM04."
+              summary: "The bank has 384 or more of at most 512 waiting transfers. Fund it, or cancel some: at the limit, further ones are rejected with AM04."
   - interval: 1m
     input_series:
       - { series: 'meridel_gateway_queue_expiry_seconds', values: 0x4 1470x14 }

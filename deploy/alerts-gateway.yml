@@ -58,11 +58,11 @@ groups:
         annotations:
           summary: "A batch that the journal lacks has debited the bank. Its log names the position. Check that the payment key has not leaked."
       - alert: MeridelGatewayQueueNearlyFull
-        expr: meridel_gateway_queued_transfers > 400
+        expr: meridel_gateway_queued_transfers >= 384
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "The bank has over 400 of at most 512 waiting transfers. Fund it, or cancel some: at the limit, further ones are rejected with AM04."
+          summary: "The bank has 384 or more of at most 512 waiting transfers. Fund it, or cancel some: at the limit, further ones are rejected with AM04."
       - alert: MeridelGatewayQueuedTransferExpiring
         expr: (meridel_gateway_queue_expiry_seconds > 0) - time() < 900
         for: 1m

@@ -64,6 +64,7 @@ Each file records one design decision: the problem, every option with its number
 - [Cancellations in the ledger's state](cancellations.md)
 - [The store of the gateway's journal](gateway-store.md)
 - [Signing without a fresh read](gateway-reads.md)
+- [Waiting transfers in the gateway and the clients](queue-at-the-gateway.md)
 - [Delivered messages](delivered-messages.md)
 - [Returns](payment-returns.md)
 - [Proofs of a balance](balance-proofs.md)

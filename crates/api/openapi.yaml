@@ -1155,7 +1155,7 @@ components:
     Overview:
       type: object
       additionalProperties: false
-      required: [name, currencies, halt_reason, next_step, available_voter_count, unavailable_voters, waiting_entry_count, restricted_members, problems, status]
+      required: [name, currencies, halt_reason, next_step, available_voter_count, unavailable_voters, waiting_entry_count, restricted_members, waiting_counts, problems, status]
       properties:
         name: { type: string }
         currencies: { type: array, items: { $ref: "#/components/schemas/CurrencyDefinition" } }
@@ -1165,5 +1165,6 @@ components:
         unavailable_voters: { type: object, additionalProperties: { type: string }, description: "The cause as text, by BIC." }
         waiting_entry_count: { type: integer, minimum: 0, description: The status's mempool_count without the reads. }
         restricted_members: { type: object, additionalProperties: { $ref: "#/components/schemas/Controls" }, description: "The frozen and suspended members, by BIC." }
+        waiting_counts: { type: object, additionalProperties: { type: integer }, description: "The number of waiting transfers of each member that has any, by BIC." }
         problems: { type: array, items: { $ref: "#/components/schemas/Problem" } }
         status: { $ref: "#/components/schemas/NodeStatus" }

@@ -124,6 +124,30 @@ def test_valid_encoding(case):
     assert {digest.hex() for digest in compute_digests(value)} == set(case["digests"].values())
 
 
+@parametrize_cases("queue", "valid")
+def test_queue_encoding(case):
+    digests = dict(case["digests"])
+    match case["type"]:
+        case "ReadQuery":
+            assert parse_value(formats.ReadQuery, case["json"]).include_queue
+        case "Vec<QueuedTransfer>":
+            annotation = tuple[formats.QueuedTransfer, ...]
+            queue = parse_value(annotation, case["json"])
+            assert codec.decode(annotation, bytes.fromhex(case["binary"])) == queue
+            assert formats.compute_queue_hash(queue).hex() == digests["queue_hash"]
+        case "SignedBatch":
+            # Only a gateway computes that key.
+            del digests["cancellation_key"]
+            test_valid_encoding({**case, "digests": digests})
+            batch = parse_value(formats.SignedBatch, case["json"]).batch
+            validation.validate_batch(batch)
+            assert batch.cancelled_position is None or batch.batch_id == validation.compute_cancellation_id(
+                batch
+            )
+        case _:
+            test_valid_encoding(case)
+
+
 @parametrize_cases("encodings", "invalid_binary")
 def test_invalid_binary(case):
     with pytest.raises(InvalidDataError):

@@ -10,6 +10,7 @@ import { runScenario } from "./harness.js";
 import { testInteraction } from "./interaction.js";
 import { testLedgerChange } from "./ledger-change.js";
 import { testOperator } from "./operator.js";
+import { testQueue } from "./queue.js";
 import { testRestore } from "./restore.js";
 import { testTruthfulness } from "./truthfulness.js";
 
@@ -31,6 +32,7 @@ const SCENARIOS = [
   [9, testInteraction, 2],
   [4, testLedgerChange],
   [5, testOperator],
+  [4, testQueue],
   [4, testRestore],
   [4, testTruthfulness],
   [7, testWithheldVotes],

@@ -4,7 +4,7 @@ import { createButton, createElement, createNote, formatBytes, formatName, forma
 import { createEntryList } from "./entries.js";
 
 /** Returns the tone and the lines of a member: its role and its node's state, then any exclusion's cause and time. */
-function describeMember({ bank, is_voter, state, round_trip_us }, { status, unavailable_voters, restricted_members }, history) {
+function describeMember({ bank, is_voter, state, round_trip_us }, { status, unavailable_voters, restricted_members, waiting_counts }, history) {
   const isExcluded = status.excluded.includes(bank);
   const refusal = status.halt?.refusals.find((refusal) => refusal.bank === bank);
   const isHealthy = state === (is_voter ? "voting" : "observing");
@@ -18,6 +18,7 @@ function describeMember({ bank, is_voter, state, round_trip_us }, { status, unav
   const controls = restricted_members[bank];
   if (controls && controls.freeze_position !== null) lines.push(`frozen at position ${controls.freeze_position}`);
   if (controls?.is_suspended) lines.push("suspended");
+  if (waiting_counts[bank]) lines.push(`${formatNumber(waiting_counts[bank])} queued`);
   const decision = refusal
     ? history.decisions.get(refusal.position)
     : isExcluded && history.listDecisions(bank).find(({ excluded }) => excluded.includes(bank));

@@ -341,6 +341,7 @@ async fn get_overview(caller: Authorized) -> HttpResult<Json<Value>> {
         "unavailable_voters": BTreeMap::from_iter(status.describe_unavailable_voters()),
         "waiting_entry_count": status.mempool_count.saturating_sub(status.local.read_marker_count),
         "restricted_members": status.local.restricted_members,
+        "waiting_counts": status.local.waiting_counts,
         "problems": problems,
         "status": status,
     })))

@@ -149,7 +149,13 @@ impl Client {
         let (batch, message) = (receipt.entry.as_batch())
             .and_then(|batch| Some((batch, batch.find_message(bank)?)))
             .ok_or_else(|| {
-                MessageError::NotFound(format!("position {position} has no message for {bank}"))
+                let is_resolution = !receipt.entry.get_resolved_transfers().is_empty();
+                let advice = if is_resolution {
+                    "; it is a resolution, so use the movement's batch_position"
+                } else {
+                    ""
+                };
+                MessageError::NotFound(format!("position {position} has no message for {bank}{advice}"))
             })?;
         let file = open_message(batch, message, access_keys).map_err(|cause| {
             MessageError::Unreadable(format!(

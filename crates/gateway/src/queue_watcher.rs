@@ -72,11 +72,16 @@ impl QueueWatcher {
             *count = changes.waiting_count;
             !changes.finished.is_empty()
         });
+        // A request that is cancelled while it stores a result announces nothing.
+        let queued_payment = timeout(MAX_SCAN_INTERVAL, self.driver.journal.wait_for_queued_payment());
         if changes.waiting_count == 0 {
-            self.driver.journal.wait_for_queued_payment().await;
+            let _ = queued_payment.await;
             return Ok(ledger_size);
         }
-        let _ = timeout(MAX_SCAN_INTERVAL, index.wait_for_growth(ledger_size)).await;
+        tokio::select! {
+            _ = queued_payment => {}
+            () = index.wait_for_growth(ledger_size) => {}
+        }
         let ledger = self.driver.read_ledger().await?.ledger;
         self.driver.journal.index_history(ledger).await.map(|()| ledger.size)
     }

@@ -736,6 +736,12 @@ class Account:
     credit_limit: U64
 
 
+def compute_queue_hash(queue: tuple[QueuedTransfer, ...]) -> bytes | None:
+    """Returns the `queue_hash` of a bank with these waiting transfers."""
+    hashes = tuple(queued.compute_hash() for queued in queue)
+    return compute_digest("meridel/queue/1", encode(tuple[Hash, ...], hashes)) if hashes else None
+
+
 @dataclass(frozen=True)
 class Controls:
     freeze_position: U64 | None = None
@@ -796,6 +802,8 @@ class LeafPath:
 
 @dataclass(frozen=True)
 class ReadQuery:
+    """Only the JSON form of this class and of ReadProof is that of the ledger."""
+
     nonce: Nonce
     bank: BankId | None = None
     include_members: bool = False

@@ -20,6 +20,7 @@ from .formats import (
     Receipt,
     ReceiptFile,
     SignedBatch,
+    compute_queue_hash,
 )
 from .membership import EpochChain, Membership
 from .primitives import U64, Hash, Reader
@@ -137,6 +138,5 @@ def verify_read(proof: ReadProof, query: ReadQuery, membership: Membership) -> N
     has_queue = query.include_queue and proof.accounts is not None
     check_proof((proof.queue is not None) == has_queue, "queue does not match include_queue")
     if proof.queue is not None and proof.accounts is not None:
-        hashes = tuple(queued.compute_hash() for queued in proof.queue)
-        queue_hash = compute_digest("meridel/queue/1", encode(tuple[Hash, ...], hashes)) if hashes else None
+        queue_hash = compute_queue_hash(proof.queue)
         check_proof(queue_hash == proof.accounts[0].queue_hash, "the queue is not the certified one")

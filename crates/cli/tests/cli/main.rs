@@ -23,6 +23,7 @@ mod offline;
 mod ownership;
 mod payment_safety;
 mod payments;
+mod queue;
 mod recovery;
 mod replaced_keys;
 mod rules;

@@ -148,11 +148,12 @@ impl Journal {
             let (position, root) = (positions.end, reader.compute_root());
             let debits = list_debits(&entries);
             let record = move |records: Records| {
+                // The retention of a resolution depends on the cursor's time.
+                advance_cursor(records, position, ledger.time_ms)?;
                 record_entries(records, &entries)?;
                 root.iter().try_for_each(|root| {
                     records.put_value(&Table::CursorRoot.build_key(&[]), &(position, root))
                 })?;
-                advance_cursor(records, position, ledger.time_ms)?;
                 Ok((count_foreign_debits(records, &debits)?, update_last_batches(records, &entries)?))
             };
             (foreign_debit_count, last_batches) = self.database.run_operation(record).await?;

@@ -7,8 +7,8 @@
 //! ```
 //!
 //! A result ends any stage and removes the record. Whether a copy is signed is no stage, since `meridel submit`
-//! signs the same batches; `signatures` has that. A stage between an entry and the result, as for a transfer that
-//! waits in the ledger, is one more field of `Marks` and one more event.
+//! signs the same batches; `signatures` has that. A payment whose transfer waits in the ledger has a result;
+//! `queue` has the rest of its life.
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};

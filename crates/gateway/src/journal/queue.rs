@@ -20,7 +20,7 @@ use crate::classification::{KnownBatch, Status};
 
 /// What has become of the gateway's payments with queued transfers.
 pub(crate) struct QueueChanges {
-    /// Those whose last transfer has ended since the previous call.
+    /// The payments whose last transfer has ended since the previous call.
     pub finished: Vec<StoredPayment>,
     pub waiting_count: usize,
 }

@@ -320,6 +320,27 @@ fn withdrawal_of_a_payment_in_flight_cancels_it_once_it_waits() {
 }
 
 #[apply(register_test!)]
+fn signed_payment_is_not_rejected_while_a_copy_with_another_spelling_waits() {
+    let mut cluster = start_unfunded();
+    let gateway = cluster.start_gateway(0);
+    cluster.start_halt();
+    gateway.post_json(QUEUE, &build_json("007", &[(1, 10)]));
+    // This message is checked after the first is signed, which the nodes then keep until their restart.
+    assert_eq!(gateway.post_xml("", &build_dated("late", 2, 1, -3)).list_codes(), ["DT05"]);
+    drop(gateway);
+    cluster.advance_clock(0);
+    cluster.end_halt();
+    let copy = Batch { queue: Some(Priority::Normal), ..cluster.build_batch("7", &[(1, 10)]) };
+    let position = cluster.submit_batch(copy).position;
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(wait_until_queued(&gateway, "007"), position);
+    assert_eq!(cluster.get_ledger_size(), position + 2, "an expired copy takes the signed spelling");
+    fund_bank(&cluster, 100);
+    assert_eq!(wait_for_codes(&gateway, "007"), (200, "ACSC".into()));
+    assert_eq!(gateway.get_euro_balance(), 90);
+}
+
+#[apply(register_test!)]
 fn message_without_an_id_keeps_its_id_while_it_waits_and_after_its_cancellation() {
     let cluster = start_unfunded();
     let (gateway, message) = (cluster.start_gateway(0), build_single("NONREF", 1, 10));
@@ -363,7 +384,10 @@ fn message_older_than_the_index_gets_the_outcome_of_its_resolution() {
     fund_bank(&cluster, 1000);
     // The expiry is recorded after the date window of its batch, and before the start of the next index.
     cluster.advance_clock(10 * DAY_S);
-    assert_eq!(list_waiting(&cluster.start_gateway(0)), json!([]));
+    assert_eq!(
+        list_field(&cluster.start_gateway(1), "/v1/transfers?batch_id=expired", "transfers", "outcome")[1],
+        "expired"
+    );
     cluster.advance_clock(100 * DAY_S);
     for is_new in [false, false, true] {
         if is_new {

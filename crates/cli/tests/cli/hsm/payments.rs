@@ -28,6 +28,23 @@ fn payment_that_the_hsm_has_not_signed_can_be_withdrawn() {
     assert_eq!(workspace.get_balance(1), opening_balance + 1000);
 }
 
+#[test]
+fn waiting_transfer_is_cancelled_only_with_the_hsm() {
+    let mut consortium = HsmConsortium::create(4);
+    (1..4).for_each(|index| consortium.start_node(index));
+    let (workspace, gateway) = (&consortium.workspace, consortium.start_gateway());
+    wait_until(|| gateway.post_payment("first", 5000) == "settled");
+    workspace.write_file("large.csv", "creditor,currency,amount\nB002ZZT0,EUR,9000000000.00\n");
+    let submit =
+        format!("submit large.csv {} --batch-id large --date {} --queue", get_config(0), workspace.date);
+    assert_eq!(workspace.run_json(&submit)["outcomes"][0], "queued");
+    workspace.write_file("fault", "removed");
+    assert!(!gateway.withdraw_payment("large"));
+    workspace.write_file("fault", "");
+    wait_until(|| gateway.withdraw_payment("large"));
+    assert_eq!(workspace.run_json(&submit)["outcomes"][0], "cancelled");
+}
+
 /// The HSM passes its probe, so only the payment's own signature fails.
 #[test]
 fn payment_whose_signature_has_failed_can_be_withdrawn() {
