@@ -41,6 +41,7 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::LeaderReport { .. }
         | Message::Fragment(_)
         | Message::Site(_)
+        | Message::Overlay(_)
         | Message::Staging(_)
         | Message::Status(_)
         | Message::LaneData(_)

@@ -33,6 +33,7 @@ fn generated_and_mutated_strategies_survive_the_file_format() {
         "falsify-grant-outgoing-status",
         "falsify-credit-outgoing-proposal",
         "truncate-outgoing-pull-response",
+        "promote-outgoing-table",
     ] {
         assert!(action_names.contains(name), "{name} is never drawn");
     }
@@ -50,8 +51,14 @@ fn a_zero_interval_and_an_unknown_field_are_refused() {
 #[test]
 fn a_placement_stays_within_the_fault_bound_and_the_floor() {
     let stride = NonZero::new(2).unwrap();
-    let placement =
-        Placement { voter_percent: 50, first_offset: 1, stride, excluded_percent: 50, rotation_offset: 0 };
+    let placement = Placement {
+        voter_percent: 50,
+        first_offset: 1,
+        stride,
+        excluded_percent: 50,
+        rotation_offset: 0,
+        is_by_member: false,
+    };
     let (genesis, leader) = (TestConsortium::new(31, 7).genesis, BankId::from_devnet_index(21));
     let coalition = placement.select_coalition(&genesis, 0, 21, leader);
     let schedule = LeaderSchedule::new(0, 27, 7, RuleSet::from_version(genesis.version));
@@ -65,6 +72,7 @@ fn a_placement_stays_within_the_fault_bound_and_the_floor() {
         stride,
         excluded_percent: 255,
         rotation_offset: u16::MAX,
+        is_by_member: false,
     };
     let coalition = largest.select_coalition(&genesis, 0, 21, leader);
     assert_eq!((coalition.voters.len(), coalition.excluded.len()), (7, 31 - 22));
@@ -78,10 +86,22 @@ fn a_placement_follows_the_order_of_its_rotation() {
     let schedule = LeaderSchedule::new(epoch, 31, 7, RuleSet::from_version(genesis.version));
     let leaders = list_banks((view..view + 7).map(|view| schedule.find_leader(view).into()));
     let stride = NonZero::<u8>::MIN;
-    let informed =
-        Placement { voter_percent: 100, first_offset: 0, stride, excluded_percent: 0, rotation_offset: 0 };
+    let informed = Placement {
+        voter_percent: 100,
+        first_offset: 0,
+        stride,
+        excluded_percent: 0,
+        rotation_offset: 0,
+        is_by_member: false,
+    };
     assert_eq!(informed.select_coalition(&genesis, epoch, view, leaders[0]).voters, leaders);
     let later =
         Placement { rotation_offset: 1, ..informed }.select_coalition(&genesis, epoch, view, leaders[0]);
     assert!(later.voters[0] == leaders[0] && later.voters.len() == 7 && later.voters != leaders, "{later:?}");
+    let hubs = Placement { first_offset: 1, is_by_member: true, ..informed };
+    let leader = BankId::from_devnet_index(2);
+    assert_eq!(
+        hubs.select_coalition(&genesis, epoch, view, leader).voters,
+        list_banks([0, 1, 3, 4, 5, 6, 7])
+    );
 }

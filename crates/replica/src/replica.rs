@@ -60,6 +60,7 @@ pub struct Replica<S> {
     pub(crate) config: ReplicaConfig,
     pub(crate) store: S,
     pub(crate) now: Now,
+    pub(crate) started_us: u64,
     pub(crate) chain: Chain,
     pub(crate) executor: Executor,
     pub(crate) previews: Previews,
@@ -141,6 +142,7 @@ impl<S: Store> Replica<S> {
             config,
             store,
             now,
+            started_us: now.monotonic_us,
             chain: Chain::new(ledger, genesis),
             executor: Executor::default(),
             previews: Previews::default(),
@@ -216,6 +218,8 @@ impl<S: Store> Replica<S> {
                 replica.send_ping(bank);
                 replica.request_recovery_answers(&[bank]);
                 replica.send_health_report(vec![bank]);
+            } else if let Some(repair) = &mut replica.view.repair {
+                repair.record_disconnection();
             }
             replica.charge_discarded_bytes(bank, Channel::Payload, discarded_bytes);
             replica.handle_data_path_connection(bank, is_connected);
@@ -330,6 +334,7 @@ impl<S: Store> Replica<S> {
             Message::Cut(cut) => return self.handle_cut(sender, cut),
             Message::CutPreview(preview) => self.handle_preview(sender, preview),
             Message::ChildCut(child_cut) => return self.handle_child_cut(sender, child_cut),
+            Message::Overlay(message) => return Ok(self.handle_overlay_message(sender, message)),
             Message::Status(status) => self.handle_status(sender, status),
             Message::LaneData(data) => self.handle_lane_data(sender, data),
             Message::LaneReference(reference) => self.handle_lane_reference(sender, reference),
@@ -400,6 +405,7 @@ impl<S: Store> Replica<S> {
         self.place_batches();
         self.adjust_credit();
         self.run_timed_step(Timer::Staging, Self::review_staging)?;
+        self.run_timed_step(Timer::Repair, |replica| Ok(replica.review_repair()))?;
         self.run_timed_step(Timer::Proposal, Self::propose_blocks)?;
         self.advance_consensus()?;
         self.forward_inline_work();

@@ -16,7 +16,10 @@ use crate::{
     data_path::leader_budgets::BlockBudget,
     ordering::chain::BlockKey,
     ordering::cut_budget::CutBudget,
-    overlay::{aggregation::Aggregation, publishing::Publishing, relay::Relaying},
+    overlay::{
+        aggregation::Aggregation, exchange::TableExchange, publishing::Publishing, relay::Relaying,
+        repair::Repair,
+    },
 };
 
 /// The newest certificates that one voter signed.
@@ -42,6 +45,7 @@ pub(crate) struct EpochState {
     /// The leaders' statements on the newest blocks that this node has held, by height and view.
     pub proposals: BTreeMap<(u64, u64), SignedStatement>,
     pub witnesses: Vec<Witnesses>,
+    pub tables: TableExchange,
     pub other_voters: Vec<BankId>,
     /// Only those with a node.
     pub other_observers: Vec<BankId>,
@@ -69,6 +73,7 @@ impl EpochState {
             tally: Tally::default(),
             timeouts: TimeoutTally::default(),
             proposals: BTreeMap::new(),
+            tables: TableExchange::default(),
             other_voters,
             other_observers,
             next_report_height: 0,
@@ -113,6 +118,10 @@ pub(crate) struct ViewState {
     /// Prepare certificates whose commit vote waits for a sync.
     pub commit_queue: VecDeque<Verified<Certificate>>,
     pub publishing: Publishing,
+    /// Set at a leader with trees.
+    pub repair: Option<Repair>,
+    /// The leader's fallback needs this node's votes directly.
+    pub votes_directly: bool,
     pub relaying: Relaying,
     pub aggregation: Aggregation,
     /// When to repeat this node's timeout, once it has been sent.
@@ -137,6 +146,8 @@ impl ViewState {
             follows_timely_view: false,
             commit_queue: VecDeque::new(),
             publishing: Publishing::default(),
+            repair: None,
+            votes_directly: false,
             relaying: Relaying::default(),
             aggregation: Aggregation::default(),
             next_timeout_us: None,

@@ -7,6 +7,7 @@ pub(crate) enum Timer {
     Silence,
     Monitor,
     Staging,
+    Repair,
     Proposal,
     EntryFetch,
     PageRepair,

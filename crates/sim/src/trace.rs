@@ -194,6 +194,7 @@ pub fn describe_message(message: &Message) -> String {
         | Message::RepairRequest(_)
         | Message::RepairResponse { .. }
         | Message::Site(_)
+        | Message::Overlay(_)
         | Message::LeaderStatement(_)
         | Message::HealthReport { .. } => format!("{:.200}", format!("{message:?}")),
     }

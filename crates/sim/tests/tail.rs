@@ -20,7 +20,7 @@ fn each_fault_changes_the_view_or_the_epoch_that_it_should() {
     use TailFault::*;
     for &fault in TailFault::value_variants() {
         let expected = match fault {
-            None | CutOtherSite => (false, false),
+            None | CutOtherSite | FreezeRandom | FreezeFirst | KillFirst => (false, false),
             FreezeLeader | KillLeader | CutLeaderSite | Handover => (true, false),
             Epoch | Exclusion => (false, true),
             // Storms exceed the exclusions that a small cluster allows.

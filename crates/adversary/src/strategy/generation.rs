@@ -73,6 +73,7 @@ impl<R: Rng> Generator<'_, R> {
             stride: NonZero::<u8>::MIN.saturating_add(self.choose_or_default(&[0, 1, 2, 3])),
             excluded_percent: self.choose_or_default(&[0, 50, 100]),
             rotation_offset: 0,
+            is_by_member: self.0.random_ratio(1, 4),
         }
     }
 
@@ -88,7 +89,7 @@ impl<R: Rng> Generator<'_, R> {
 
     fn draw_condition(&mut self) -> Condition {
         use Condition::*;
-        self.choose_or_default(&[Leading, Following, FaultyLeader, HonestLeader])
+        self.choose_or_default(&[Leading, Following, FaultyLeader, HonestLeader, Parent])
     }
 
     fn draw_window(&mut self) -> Window {
@@ -133,7 +134,7 @@ impl<R: Rng> Generator<'_, R> {
             }
             7 => Filter::Repeat { count: self.draw_count() },
             8 => Filter::Pad { bytes: self.draw_bytes() },
-            9 => self.choose_value(&[Filter::Truncate, Filter::Reverse]),
+            9 => self.choose_value(&[Filter::Truncate, Filter::Reverse, Filter::Promote]),
             10 => Filter::Claim(self.draw_claim()),
             11 => Filter::Forge,
             12 => Filter::Distort,
@@ -204,7 +205,10 @@ impl<R: Rng> Generator<'_, R> {
     fn draw_action(&mut self) -> Action {
         let action = match self.0.random_range(0..5) {
             0 => Action::Incoming { kind: self.draw_kind(), filter: self.draw_filter() },
-            1 | 2 => Action::Outgoing { kind: self.draw_kind(), filter: self.draw_filter() },
+            1 | 2 => match (self.draw_kind(), self.draw_filter()) {
+                (_, filter @ Filter::Promote) => Action::Outgoing { kind: MessageKind::Table, filter },
+                (kind, filter) => Action::Outgoing { kind, filter },
+            },
             _ => Action::Send {
                 trigger: self.draw_trigger(),
                 message: self.draw_template(),
@@ -308,9 +312,14 @@ impl Action {
                 Filter::Pad { .. } => matches!(kind, Proposal | Forward | OverdueForward),
                 Filter::Falsify { field, .. } => field.is_in_kind(kind),
                 Filter::Reverse => kind == PullResponse,
-                Filter::Truncate => matches!(kind, Proposal | Acknowledgments | Handoff | PullResponse),
+                Filter::Promote => kind == Table,
+                Filter::Truncate => {
+                    matches!(kind, Proposal | ChildCut | Acknowledgments | Handoff | PullResponse)
+                }
                 Filter::Claim(_) => matches!(kind, Any | Ping | Pong),
-                Filter::Forge => matches!(kind, Any | PrepareVote | CommitVote | Timeout | PullResponse),
+                Filter::Forge => {
+                    matches!(kind, Any | PrepareVote | CommitVote | Aggregate | Timeout | PullResponse)
+                }
                 _ => true,
             },
             Self::Send {

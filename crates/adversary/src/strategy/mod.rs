@@ -12,7 +12,7 @@ mod synthesis;
 use std::{fmt, num::NonZero};
 
 use meridel_consensus::LeaderSchedule;
-use meridel_replica::Message;
+use meridel_replica::{Message, OverlayMessage};
 use meridel_types::{BankId, Genesis, RuleSet, StatementKind};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,9 @@ pub struct Placement {
     /// chosen its members for the current order, which is the worst case.
     #[serde(default)]
     pub rotation_offset: u16,
+    /// `first_offset` and `stride` count from the leader on in the order of the members, whose first are the hubs.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_by_member: bool,
 }
 
 /// The faulty members. They coordinate through this list, the view and their wall clocks.
@@ -100,6 +103,8 @@ pub enum Condition {
     Following,
     FaultyLeader,
     HonestLeader,
+    /// The member is a hub or has children, and does not lead.
+    Parent,
 }
 
 /// The times at which a rule applies.
@@ -190,8 +195,10 @@ pub enum Filter {
     Reverse,
     /// Replaces the progress that a message claims.
     Claim(Claim),
-    /// Replaces the signature of a vote, a timeout or a pulled batch with an invalid one.
+    /// Replaces the signature of a vote, an aggregate, a timeout or a pulled batch with an invalid one.
     Forge,
+    /// Makes the coalition the hubs and parents of an own table, and signs again.
+    Promote,
     /// Gives fields extreme values, and signs again.
     Distort,
 }
@@ -359,7 +366,7 @@ pub enum Claim {
 }
 
 /// A message in a relay request has the kind of its content, and also the kind `Relay`.
-/// A cut also has the kind `Proposal`.
+/// A cut also has the kind `Proposal`, and a child's cut also the kind `Cut`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::VariantArray)]
 #[serde(rename_all = "snake_case")]
 #[derive(strum::IntoStaticStr)]
@@ -403,6 +410,11 @@ pub enum MessageKind {
     RepairResponse,
     HealthReport,
     Staging,
+    ChildCut,
+    Table,
+    TreeReport,
+    BlockRequest,
+    Fallback,
 }
 
 impl MessageKind {
@@ -410,6 +422,12 @@ impl MessageKind {
         match message {
             Message::Proposal(_) | Message::StagedProposal(_) => Self::Proposal,
             Message::Staging(_) => Self::Staging,
+            Message::Overlay(message) => match **message {
+                OverlayMessage::Table(_) => Self::Table,
+                OverlayMessage::Report(_) => Self::TreeReport,
+                OverlayMessage::BlockRequest { .. } => Self::BlockRequest,
+                OverlayMessage::Fallback { .. } => Self::Fallback,
+            },
             Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => Self::CommitVote,
             Message::Vote(_) => Self::PrepareVote,
             Message::Aggregate(_) => Self::Aggregate,
@@ -434,7 +452,8 @@ impl MessageKind {
             Message::LeaderReport { .. } => Self::LeaderReport,
             Message::Fragment(_) => Self::Fragment,
             Message::Site(_) => Self::Site,
-            Message::Cut(_) | Message::ChildCut(_) | Message::CutPreview(_) => Self::Cut,
+            Message::Cut(_) | Message::CutPreview(_) => Self::Cut,
+            Message::ChildCut(_) => Self::ChildCut,
             Message::Status(_) => Self::Status,
             Message::LaneData(_) | Message::LaneReference(_) | Message::Chunks(_) => Self::LaneData,
             Message::Acknowledgments(_) | Message::ChunkRequest(_) => Self::Acknowledgments,
@@ -452,6 +471,7 @@ impl MessageKind {
         match (self, message) {
             (Self::Any, _)
             | (Self::Proposal, Message::Cut(_))
+            | (Self::Cut, Message::ChildCut(_))
             | (Self::Relay, Message::Relay(_))
             | (Self::Forward, Message::Forward { .. }) => true,
             _ => self == Self::from_message(message),
@@ -486,7 +506,10 @@ impl Placement {
             .list_next_leaders(first_view)
             .into_iter()
             .position(|voter| members[usize::from(voter)].bank == leader);
-        let order = schedule.list_next_leaders(first_view + leader_offset.unwrap_or(0) as u64);
+        let mut order = schedule.list_next_leaders(first_view + leader_offset.unwrap_or(0) as u64);
+        if self.is_by_member {
+            order.sort_unstable_by_key(|voter| (members[usize::from(*voter)].bank != leader, *voter));
+        }
         let leaders =
             order.iter().cycle().skip(self.first_offset.into()).map(|voter| &members[usize::from(*voter)]);
         Coalition {

@@ -100,10 +100,9 @@ impl<S: Store> Replica<S> {
         let Proposal { header, payload: inline, .. } = &cut.proposal;
         let parent = queued_parent.or_else(|| Some(*self.chain.find_state(get_parent_key(header))?.0));
         if !parent.is_some_and(|parent| self.is_cut_well_formed(&cut, &parent, justification.is_some())) {
-            match self.overlay.get_parent() {
-                // The parent may have changed what the leader has not signed.
-                Some(_) => self.pulls.require_whole_block(key),
-                None => self.reject_block(self.epoch.find_leader(header.view), header),
+            match self.pulls.is_cut_relayed(key) {
+                true => self.pulls.require_whole_block(key),
+                false => self.reject_block(self.epoch.find_leader(header.view), header),
             }
             return Ok(true);
         }

@@ -51,6 +51,8 @@ struct MissingBlock {
     pulled: Vec<(LaneRange, Vec<SignedBatch>)>,
     /// The cut is absent, or its ranges have not given the block.
     needs_whole: bool,
+    /// A parent has sent the cut, and may have changed what the leader has not signed.
+    is_relayed: bool,
     /// The voters of the block that have not been asked.
     sources: Vec<BankId>,
     /// The voters of the block. With trees, also the parents whose aggregates name it.
@@ -189,9 +191,14 @@ impl Pulls {
     /// The parent that has sent the cut of `key` supplies its small ranges unasked, and holds the others.
     pub fn record_parent(&mut self, key: BlockKey, parent: BankId) {
         if let Some(block) = self.missing.get_mut(&key) {
+            block.is_relayed = true;
             block.asked.push(parent);
             block.sources.push(parent);
         }
+    }
+
+    pub fn is_cut_relayed(&self, key: BlockKey) -> bool {
+        self.missing.get(&key).is_some_and(|block| block.is_relayed)
     }
 
     /// Returns when the block became known.
@@ -404,6 +411,10 @@ impl Pulls {
             requests.push((source, PullRequest { height, hash, ranges }));
         }
         (requests, (deadline_us < u64::MAX).then_some(deadline_us))
+    }
+
+    pub fn list_kept_proposals(&self) -> impl Iterator<Item = &Arc<Proposal>> {
+        self.kept.iter().map(|block| &block.proposal)
     }
 
     /// Returns the blocks that this one displaces, and their size.

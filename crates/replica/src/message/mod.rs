@@ -2,6 +2,7 @@
 
 mod forwarding;
 mod lanes;
+mod overlay;
 mod staging;
 mod varint;
 
@@ -17,6 +18,7 @@ use meridel_types::{
 
 pub use forwarding::*;
 pub use lanes::*;
+pub use overlay::*;
 pub use staging::*;
 
 use crate::{EncodedEntries, StoredRange};
@@ -384,6 +386,7 @@ pub enum Message {
     ChunkRequest(ChunkRequest),
     Chunks(Arc<Chunks>),
     ChildCut(Arc<ChildCut>),
+    Overlay(Box<OverlayMessage>),
 }
 
 impl From<StagingMessage> for Message {
@@ -411,6 +414,7 @@ impl Message {
             Self::Cut(cut) => Some(cut.proposal.header.epoch),
             Self::ChildCut(child_cut) => Some(child_cut.cut.proposal.header.epoch),
             Self::StagedProposal(staged) => Some(staged.proposal.header.epoch),
+            Self::Overlay(message) => message.get_epoch(),
             Self::LaneData(data) => Some(data.epoch),
             Self::LaneReference(reference) => Some(reference.epoch),
             Self::Acknowledgments(acknowledgments) => Some(acknowledgments.epoch),

@@ -18,6 +18,7 @@ use crate::{
         chain::{Block, BlockKey, Chain, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
         proposals::MAX_BLOCK_BYTES,
     },
+    overlay::repair::Repair,
 };
 
 /// On a local network without lanes, overlapping blocks cost more processor time than a smaller backlog justifies.
@@ -74,7 +75,14 @@ impl<S: Store> Replica<S> {
         Ok(None)
     }
 
+    fn is_block_required(&self) -> bool {
+        self.view.repair.as_ref().is_some_and(Repair::needs_block)
+    }
+
     fn can_extend_block(&self, key: BlockKey) -> bool {
+        if self.is_block_required() {
+            return self.has_capacity_for_work(key);
+        }
         let Some((_, ledger)) = self.chain.find_state(key) else { return false };
         let has_batch = self.lanes.has_unordered_batches()
             || self.staging.has_due_batch(self.now.monotonic_us)
@@ -223,11 +231,13 @@ impl<S: Store> Replica<S> {
         let is_first = self.view.last_proposal.is_none();
         if is_first {
             self.follow_branch(slot.parent_key);
+            self.start_repair();
         }
         let selection = self.select_work(slot.parent_key)?;
         let is_resolution_due =
             self.chain.find_state(slot.parent_key).is_some_and(|(_, ledger)| ledger.is_resolution_due());
-        if !is_first && !is_resolution_due && selection.inline.is_empty() && selection.contents.is_empty() {
+        let is_required = is_first || is_resolution_due || self.is_block_required();
+        if !is_required && selection.inline.is_empty() && selection.contents.is_empty() {
             return Ok(false);
         }
         // A view's first cut brings the certificates with which a voter enters the view.
@@ -293,6 +303,9 @@ impl<S: Store> Replica<S> {
             Arc::new(Proposal { header, signature: signed.signature, routing, justification, payload });
         self.send_proposal(&proposal, inline, &contents);
         self.view.last_proposal = Some((compute_block_key(&header), started_us));
+        if let Some(repair) = &mut self.view.repair {
+            repair.record_proposal(header.height, self.now.monotonic_us);
+        }
         let is_descendant = self.chain.find_state(parent_key).is_some_and(|(_, ledger)| ledger.is_closing());
         self.count_event(if is_descendant { "proposed_closing_descendants" } else { "proposed_blocks" });
         self.store_assembled_block(&proposal, verified, executed, skips, contents)?;

@@ -107,6 +107,9 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         if self.overlay.has_trees() {
+            if self.view.votes_directly {
+                self.send_to(self.view.leader, message.clone());
+            }
             // A parent's vote leaves in its aggregate.
             let parent = self.overlay.get_parent().filter(|_| self.overlay.get_children().is_empty());
             self.send_message(Vec::from_iter(parent), message);
@@ -172,6 +175,9 @@ impl<S: Store> Replica<S> {
         let signed = SignedStatement { statement, signature: vote.signature };
         let recorded = self.epoch.tally.record_statement(membership, voter, signed);
         self.collect_vote(voter, &statement);
+        if self.collector.has_sender(voter) {
+            self.record_tree_votes(sender, &statement, [voter].into_iter());
+        }
         match recorded {
             Recorded::Repeated(earlier) => self.report_statements(sender, voter, [*earlier, signed]),
             Recorded::First { is_quorum } => {
@@ -283,6 +289,7 @@ impl<S: Store> Replica<S> {
     /// Adopts a new certificate on a held block.
     pub(crate) fn adopt_certificate(&mut self, certificate: Verified<Certificate>) -> Fallible {
         self.send_to_children(certificate.header.view, || Message::Certificate(certificate.to_arc()));
+        self.send_message(self.list_fallback_hubs(), Message::Certificate(certificate.to_arc()));
         if certificate.kind == StatementKind::Commit {
             return self.commit_block(certificate);
         }

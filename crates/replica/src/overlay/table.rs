@@ -1,11 +1,18 @@
 //! The overlay: which voters are hubs, and below which parent each other voter hangs. See docs/protocol.md#trees.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use meridel_types::{BankId, Membership, VoterIndex};
 
-/// A tree of up to this many voters has one level.
-const MAX_FLAT_TREE_SIZE: usize = 8;
+/// A tree of up to this many voters has one level. Each child costs its parent a copy of the ledger's traffic.
+const MAX_FLAT_TREE_SIZE: usize = 4;
+/// A tree may have this many voters, or twice the mean.
+const MIN_SIZE_LIMIT: usize = 8;
+/// A distant child delays its tree. A quorum can do without one tree of this many, and regrouping moves most voters.
+const TREES_PER_DISTANT_VOTER: usize = 8;
 
 /// The voters of each tree, level by level, so its hub is first. Without trees it is empty, and every voter is a hub.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -13,6 +20,7 @@ pub(crate) struct OverlayTable {
     trees: Vec<Vec<VoterIndex>>,
     /// By voter index.
     parents: Vec<Option<VoterIndex>>,
+    are_leaves: Vec<bool>,
 }
 
 /// The table, and this node's neighbours in it.
@@ -37,7 +45,7 @@ fn compute_fan_out(size: usize) -> usize {
 impl OverlayTable {
     /// Returns `None` unless `trees` are `hub_count` bounded trees that hold each of `voter_count` voters once.
     pub fn from_trees(trees: Vec<Vec<VoterIndex>>, voter_count: usize, hub_count: usize) -> Option<Self> {
-        let max_size = MAX_FLAT_TREE_SIZE.max(2 * voter_count.div_ceil(hub_count.max(1)));
+        let max_size = MIN_SIZE_LIMIT.max(2 * voter_count.div_ceil(hub_count.max(1)));
         if trees.len() != hub_count
             || !trees.iter().all(|tree| (1..=max_size).contains(&tree.len()))
             || trees.iter().map(Vec::len).sum::<usize>() != voter_count
@@ -56,7 +64,10 @@ impl OverlayTable {
                 *parents.get_mut(usize::from(*voter))? = Some(parent);
             }
         }
-        Some(Self { trees, parents: parents.into_iter().collect::<Option<_>>()? })
+        let parents: Vec<_> = parents.into_iter().collect::<Option<_>>()?;
+        let mut are_leaves = Vec::from_iter(parents.iter().map(Option::is_some));
+        parents.iter().flatten().for_each(|parent| are_leaves[usize::from(*parent)] = false);
+        Some(Self { trees, parents, are_leaves })
     }
 
     /// Adds each voter that `trees` lack to the smallest tree, and refills the empty ones from the largest.
@@ -90,6 +101,103 @@ impl OverlayTable {
         Self::complete_trees(trees.collect(), voter_count, hub_count)
             .or_else(|| Self::complete_trees(Vec::new(), voter_count, hub_count))
             .unwrap_or_default()
+    }
+
+    /// Swaps each of the `failed` voters with a leaf that `is_eligible`: of its own tree if possible, else of its site.
+    pub fn replace_parents(
+        &self,
+        failed: &BTreeSet<usize>,
+        is_eligible: impl Fn(usize) -> bool,
+        get_site: impl Fn(usize) -> Option<BankId>,
+    ) -> Self {
+        let get_voter = |(tree, index): (usize, usize)| usize::from(self.trees[tree][index]);
+        let mut positions = Vec::from_iter(
+            self.trees
+                .iter()
+                .enumerate()
+                .flat_map(|(tree, voters)| (0..voters.len()).map(move |index| (tree, index))),
+        );
+        // Hubs choose first, and take the last leaves. Failed voters thus never replace an excluded hub.
+        positions.sort_by_key(|(_, index)| *index);
+        let is_candidate = |position: &(usize, usize)| {
+            self.is_leaf(get_voter(*position)) && is_eligible(get_voter(*position))
+        };
+        let (mut trees, mut candidates) =
+            (self.trees.clone(), Vec::from_iter(positions.iter().copied().rev().filter(is_candidate)));
+        positions.retain(|position| failed.contains(&get_voter(*position)));
+        for needs_same_tree in [true, false] {
+            positions.retain(|&(tree, index)| {
+                let site = self.trees[tree].iter().find_map(|voter| get_site((*voter).into()));
+                let allowed =
+                    (0..candidates.len()).filter(|choice| !needs_same_tree || candidates[*choice].0 == tree);
+                let choice = allowed.min_by_key(|choice| {
+                    !needs_same_tree && get_site(get_voter(candidates[*choice])) != site
+                });
+                let Some((leaf_tree, leaf_index)) = choice.map(|choice| candidates.remove(choice)) else {
+                    return true;
+                };
+                trees[tree][index] = self.trees[leaf_tree][leaf_index];
+                trees[leaf_tree][leaf_index] = self.trees[tree][index];
+                false
+            });
+        }
+        Self::from_trees(trees, self.parents.len(), self.trees.len())
+            .expect("a swap keeps the size of each tree")
+    }
+
+    /// Gives each site its share of the trees. Returns `None` unless that brings many voters nearer to their parents.
+    /// Only voters that are `is_eligible` count, and the others become the last leaves.
+    pub fn group_by_site(
+        &self,
+        is_eligible: impl Fn(usize) -> bool,
+        get_site: impl Fn(usize) -> Option<BankId>,
+    ) -> Option<Self> {
+        let (voter_count, hub_count) = (self.parents.len(), self.trees.len());
+        let mut sites = BTreeMap::<BankId, (Vec<_>, usize)>::new();
+        for tree in &self.trees {
+            for (index, &voter) in tree.iter().enumerate() {
+                // A voter that has not reported yet stays at the site of its hub.
+                let site = get_site(voter.into()).or(get_site(tree[0].into()))?;
+                sites.entry(site).or_default().0.push((!is_eligible(voter.into()), index, voter));
+            }
+        }
+        // The shares are proportional, so liars gain no hub by naming sites of their own.
+        let count_eligible =
+            |voters: &[(bool, usize, VoterIndex)]| voters.iter().filter(|voter| !voter.0).count();
+        for _ in 0..hub_count {
+            let open = sites.values_mut().filter(|(voters, tree_count)| *tree_count < count_eligible(voters));
+            open.max_by_key(|(voters, tree_count)| voters.len() * hub_count / (2 * tree_count + 1))?.1 += 1;
+        }
+        let trees = sites.into_values().flat_map(|(mut voters, tree_count)| {
+            voters.sort_unstable();
+            (0..tree_count)
+                .map(move |tree| voters[tree..].iter().step_by(tree_count).map(|voter| voter.2).collect())
+        });
+        let grouped = Self::complete_trees(trees.collect(), voter_count, hub_count)?;
+        let count_distant = |table: &Self| {
+            let is_distant = |voter: &usize| {
+                let sites =
+                    table.get_parent(*voter).and_then(|parent| get_site(parent).zip(get_site(*voter)));
+                is_eligible(*voter) && sites.is_some_and(|(parent_site, site)| parent_site != site)
+            };
+            (0..voter_count).filter(is_distant).count()
+        };
+        (count_distant(&grouped) + hub_count / TREES_PER_DISTANT_VOTER < count_distant(self))
+            .then_some(grouped)
+    }
+
+    /// Returns the number of hubs and other parents that were leaves in `previous`.
+    pub fn count_new_parents(&self, previous: &Self) -> usize {
+        (0..self.parents.len()).filter(|voter| !self.is_leaf(*voter) && previous.is_leaf(*voter)).count()
+    }
+
+    pub fn get_trees(&self) -> &[Vec<VoterIndex>] {
+        &self.trees
+    }
+
+    /// Returns true if `voter` is no hub, and has no child.
+    pub fn is_leaf(&self, voter: usize) -> bool {
+        self.are_leaves.get(voter).is_some_and(|is_leaf| *is_leaf)
     }
 
     pub fn has_trees(&self) -> bool {
@@ -214,7 +322,7 @@ mod tests {
 
     #[test]
     fn each_voter_is_in_one_tree_with_a_bounded_fan_out() {
-        for (voter_count, expected_fan_out) in [(41, 1), (151, 3), (320, 7), (1_000, 5), (4_096, 10)] {
+        for (voter_count, expected_fan_out) in [(41, 1), (151, 3), (320, 3), (1_000, 5), (4_096, 10)] {
             let table = OverlayTable::build_first(voter_count, 40);
             let count_subtree =
                 |hub| (0..=voter_count).filter(|voter| table.is_in_subtree(hub, *voter)).count();

@@ -27,7 +27,6 @@ impl<S: Store> Replica<S> {
     }
 
     /// Changes the table within an epoch.
-    #[expect(dead_code)]
     pub(crate) fn apply_overlay(&mut self, overlay: Overlay) {
         let previous = std::mem::replace(&mut self.overlay, overlay);
         if previous.get_table() == self.overlay.get_table() {
@@ -68,10 +67,9 @@ impl<S: Store> Replica<S> {
 
     /// `build_message` is called only if there is a child, apart from the leader of `view`, which needs nothing.
     pub(crate) fn send_to_children(&mut self, view: u64, build_message: impl FnOnce() -> Message) {
-        if !self.overlay.get_children().is_empty() && !self.log.is_replaying {
-            let leader = self.epoch.find_leader(view);
-            let children =
-                self.overlay.get_children().iter().copied().filter(|bank| *bank != leader).collect();
+        let mut children = [self.overlay.get_children(), &self.list_fallback_leaves()].concat();
+        if !children.is_empty() && !self.log.is_replaying {
+            children.retain(|bank| *bank != self.epoch.find_leader(view));
             self.send_message(children, build_message());
         }
     }
@@ -196,6 +194,7 @@ impl<S: Store> Replica<S> {
         {
             return Ok(retry);
         }
+        self.record_tree_votes(sender, &statement, votes.signers.iter());
         let is_held = self.holds_block_of(&statement);
         if !is_held && self.answer_conflicting_vote(sender, &statement) {
             return Ok(Disposition::Done);

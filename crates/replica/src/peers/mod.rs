@@ -207,6 +207,7 @@ impl<S: Store> Replica<S> {
             return;
         }
         self.send_to(sender, Message::Pong { id, progress: self.get_progress() });
+        self.send_tree_report(sender);
         if self.peers.is_wide_area() && self.uses_relays() {
             self.send_to(sender, Message::Site(self.peers.site));
         }

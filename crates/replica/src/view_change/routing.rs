@@ -60,6 +60,7 @@ impl<S: Store> Replica<S> {
             fault_bound: membership.get_fault_bound(),
             has_lanes: self.has_lanes(),
             uses_relays: self.uses_relays(),
+            has_timeout_collector: self.has_timeout_collector(),
             view,
             leader: self.view.leader,
             view_started_us: self.view.started_us,
@@ -133,6 +134,13 @@ impl<S: Store> Replica<S> {
         if view == self.view.number {
             let is_first = self.epoch.signer.get_highest().get_rank() < Rank { view, height: 1 };
             self.pacemaker.record_certificate(&self.build_view_context(), is_first);
+        }
+    }
+
+    /// Runs for a later table of the current view. A failed parent has then delayed the work, and not the leader.
+    pub(crate) fn record_repair(&mut self) {
+        if self.pacemaker.record_repair(&self.build_view_context()) {
+            self.lanes.restart_timers();
         }
     }
 

@@ -8,7 +8,10 @@ use meridel_types::{
     Accusation, Item, MotionAction,
     api::{NodeStatus, Request},
 };
-use rand::{SeedableRng, seq::IndexedRandom};
+use rand::{
+    SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 
 use super::TailOptions;
 use crate::{Cluster, NodeIndex, Random, Retry, RuleAction, Violation};
@@ -21,6 +24,12 @@ pub enum TailFault {
     None,
     FreezeLeader,
     KillLeader,
+    /// f random followers freeze, and their connections stay open.
+    FreezeRandom,
+    /// The first f followers freeze. With trees they are the hubs, and then the other parents.
+    FreezeFirst,
+    /// The first f followers crash.
+    KillFirst,
     /// The leader's site loses all traffic with the others, and its connections stay open.
     CutLeaderSite,
     CutOtherSite,
@@ -115,6 +124,19 @@ impl<'a> FaultInjector<'a> {
             TailFault::KillLeader => {
                 cluster.crash_node(leader);
                 self.unreachable.insert(leader);
+            }
+            TailFault::FreezeRandom | TailFault::FreezeFirst | TailFault::KillFirst => {
+                let mut nodes = Vec::from_iter((0..voter_count).filter(|node| *node != leader));
+                if self.options.fault == TailFault::FreezeRandom {
+                    nodes.shuffle(&mut self.random);
+                }
+                for &node in &nodes[..fault_bound] {
+                    match self.options.fault {
+                        TailFault::KillFirst => cluster.crash_node(node),
+                        _ => cluster.pause_node(node),
+                    }
+                    self.unreachable.insert(node);
+                }
             }
             TailFault::CutLeaderSite => self.cut_site(cluster, leader),
             TailFault::CutOtherSite => self.cut_site(cluster, leader + 2),

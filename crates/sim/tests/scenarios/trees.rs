@@ -1,5 +1,7 @@
 //! Thirteen voters with four hubs. Node `i` hangs below node `i % 4`.
 
+mod repairs;
+
 use std::sync::Arc;
 
 use meridel_replica::{Message, Settings, SizeClass};
@@ -67,10 +69,11 @@ fn blocks_and_votes_follow_the_trees_whether_or_not_a_hub_leads() -> TestResult 
         cluster.start_and_warm_up()?;
         for is_hub_leading in [true, false] {
             while (cluster.get_leader() < HUB_COUNT) != is_hub_leading {
-                let leader = cluster.get_leader();
-                cluster.crash_node(leader);
-                cluster.commit_batch(12, &format!("after{leader}"))?;
-                cluster.start_node(leader)?;
+                // A crash would also get the leader replaced as a hub.
+                let (leader, through_view) = (cluster.get_leader(), cluster.get_status(0).view);
+                let followers = cluster.list_followers();
+                cluster.inject_copies(leader, &followers, &Message::Complaint { epoch: 0, through_view });
+                cluster.wait_until("a new view", |cluster| cluster.get_status(0).view > through_view)?;
                 cluster.settle()?;
             }
             let leader = cluster.get_leader();
@@ -200,15 +203,4 @@ fn a_hub_cannot_name_the_voters_of_another_subtree() -> TestResult {
     cluster.start_and_warm_up()?;
     assert_eq!((cluster.get_leader(), run_load(&mut cluster, 200)?), (2, 0));
     Ok(())
-}
-
-/// See journal/hubs-and-trees.md.
-#[test]
-#[should_panic(expected = "waits over")]
-fn known_issue_failed_hubs_are_not_replaced() {
-    let mut cluster = build_tree_cluster();
-    cluster.start_and_warm_up().unwrap();
-    [0, HUB].into_iter().for_each(|hub| cluster.crash_node(hub));
-    let operation = cluster.submit_batch(3, "batch");
-    cluster.wait_for_receipts(&[operation], 5 * SECOND_US).unwrap();
 }
