@@ -41,6 +41,38 @@ impl Drop for SelectionGuard<'_> {
     }
 }
 
+/// Lets a batch that waits at the own node follow the later ones to a substitute, once.
+pub(crate) struct Detour<'a> {
+    client: &'a Client,
+    shape: BatchShape,
+    taken: Option<SelectionGuard<'a>>,
+}
+
+impl Detour<'_> {
+    /// `responsive_node` is set if the own node is silent.
+    pub fn select_node(&mut self, responsive_node: Option<BankId>, now: Instant) -> Option<BankId> {
+        let selector = &self.client.inner.entry_selector;
+        if let Some(bank) = responsive_node {
+            let list_rivals = || self.client.list_rivals(&self.client.inner.nodes.get_nodes());
+            lock_selector(selector).record_silence(bank, list_rivals, now);
+        }
+        let bank = lock_selector(selector).select_detour(self.shape, now)?;
+        let selection = Selection { substitute: Some(bank), sample: None };
+        self.taken = Some(SelectionGuard { selector, selection, start_time: now });
+        Some(bank)
+    }
+
+    /// An answer of the own node says nothing about the substitute.
+    fn record_answer(&self, answering_node: BankId, own_node: BankId) {
+        if let Some(SelectionGuard { selector, selection, start_time }) = &self.taken
+            && let Some(bank) = selection.substitute.filter(|_| answering_node != own_node)
+        {
+            let latency = (bank == answering_node).then(|| start_time.elapsed());
+            lock_selector(selector).record_moved_result(bank, latency, Instant::now());
+        }
+    }
+}
+
 impl Client {
     fn list_rivals(&self, nodes: &[Arc<Node>]) -> Vec<BankId> {
         let membership = self.inner.verifier.get_newest_membership();
@@ -48,20 +80,18 @@ impl Client {
         banks.filter(|bank| membership.find_index(*bank).is_some()).collect()
     }
 
-    /// Only a call that fails over, and starts at the first node, is moved or timed.
-    fn select_entry_node(&self, nodes: &[Arc<Node>], batch: &SignedBatch, now: Instant) -> Selection {
-        if !self.has_failover || !matches!(self.find_entry_index(nodes), Ok(0)) {
-            return Selection::default();
-        }
-        let is_chained = batch.get_predecessor_key().is_some();
-        let shape = BatchShape { byte_count: batch.get_encoded_length(), is_chained };
-        let mut selector = lock_selector(&self.inner.entry_selector);
-        selector.select_node(nodes[0].get_bank(), shape, || self.list_rivals(nodes), now)
-    }
-
     pub(crate) async fn route_batch(&self, batch: &SignedBatch) -> Result<Receipt, ClientError> {
         let (nodes, start_time) = (self.inner.nodes.get_nodes(), Instant::now());
-        let selection @ Selection { substitute, sample } = self.select_entry_node(&nodes, batch, start_time);
+        // Only a call that fails over, and starts at the first node, is moved or timed.
+        if !self.has_failover || !matches!(self.find_entry_index(&nodes), Ok(0)) {
+            return self.submit_to_entry_node(batch, &OnceLock::new(), None).await;
+        }
+        let is_chained = batch.get_predecessor_key().is_some();
+        let (own_node, shape) =
+            (nodes[0].get_bank(), BatchShape { byte_count: batch.get_encoded_length(), is_chained });
+        let list_rivals = || self.list_rivals(&nodes);
+        let selection @ Selection { substitute, sample } =
+            lock_selector(&self.inner.entry_selector).select_node(own_node, shape, list_rivals, start_time);
         let (selector, answering_node) = (&self.inner.entry_selector, OnceLock::new());
         let _guard = SelectionGuard { selector, selection, start_time };
         let find_node = |bank| nodes.iter().find(|node| node.get_bank() == bank);
@@ -71,17 +101,22 @@ impl Client {
         let result = match substitute.filter(|bank| find_node(*bank).is_some()) {
             // Boxed, to keep the future of the usual call small.
             Some(bank) => Box::pin(self.submit_to_substitute(bank, batch)).await,
-            None => self.submit_to_entry_node(batch, &answering_node).await,
+            None => {
+                let mut detour = Detour { client: self, shape, taken: None };
+                let result = self.submit_to_entry_node(batch, &answering_node, Some(&mut detour)).await;
+                answering_node.get().inspect(|bank| detour.record_answer(**bank, own_node));
+                result
+            }
         };
         match (sample, result) {
             (Some(Sample::Entry(round)), Ok(receipt)) => {
                 let now = Instant::now();
                 lock_selector(selector).record_entry_latency(round, now - start_time);
                 let ping_interval = self.inner.failover_window.interval / TICKS_PER_DELAY;
-                if let Some(&bank) = answering_node.get().filter(|bank| **bank != nodes[0].get_bank())
+                if let Some(&bank) = answering_node.get().filter(|bank| **bank != own_node)
                     && nodes[0].check_liveness(now, ping_interval) == Liveness::Silent
                 {
-                    lock_selector(selector).record_silence(bank, &self.list_rivals(&nodes), now);
+                    lock_selector(selector).record_silence(bank, list_rivals, now);
                 }
                 Ok(receipt)
             }
@@ -103,10 +138,11 @@ impl Client {
         &self,
         batch: &SignedBatch,
         answering_node: &OnceLock<BankId>,
+        detour: Option<&mut Detour<'_>>,
     ) -> Result<Receipt, ClientError> {
         let (request, link) =
             (&Request::Submit(Item::Batch(batch.clone())), self.inner.chains.register_batch(batch));
-        self.call_in_chain(CallKind::Batch, Some(link), |node| async move {
+        self.call_in_chain(CallKind::Batch, Some(link), detour, |node| async move {
             let receipt =
                 self.request_receipt(&node, request, |receipt| is_receipt_of(receipt, batch)).await?;
             _ = answering_node.set(node.get_bank());
@@ -118,7 +154,7 @@ impl Client {
     /// A substitute has less room for this bank than the own node, so the own node gets what is refused for overload.
     async fn submit_to_substitute(&self, bank: BankId, batch: &SignedBatch) -> Result<Receipt, ClientError> {
         let (answering_node, start_time) = (OnceLock::new(), Instant::now());
-        let result = self.with_entry_node(bank).submit_to_entry_node(batch, &answering_node).await;
+        let result = self.with_entry_node(bank).submit_to_entry_node(batch, &answering_node, None).await;
         let is_overloaded =
             matches!(&result, Err(ClientError::Refused { error, .. }) if error.code == ErrorCode::Overloaded);
         let has_failed = match &result {
@@ -133,7 +169,7 @@ impl Client {
             return result;
         }
         let client = self.with_timeout(self.timeout.saturating_sub(start_time.elapsed()));
-        client.submit_to_entry_node(batch, &OnceLock::new()).await
+        client.submit_to_entry_node(batch, &OnceLock::new(), None).await
     }
 
     /// Sends a copy of `batch` to `rival` in the background. The call does not wait for it.

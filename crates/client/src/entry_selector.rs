@@ -176,6 +176,19 @@ impl EntrySelector {
         self.open_times.iter().nth(1).copied()
     }
 
+    /// Returns `None` for a client with few batches. A node can be slow before its first answer, so open ones count.
+    fn find_usual_latency(&self) -> Option<Duration> {
+        let has_samples = self.open_times.len() + self.entry_latencies.len() >= SAMPLE_COUNT;
+        self.usual_latency.or(has_samples.then_some(self.min_latency))
+    }
+
+    /// Returns a substitute for a batch that was sent to the own node and is still open, if the batches have left
+    /// that node. The caller ends with [`Self::end_call`].
+    pub fn select_detour(&mut self, shape: BatchShape, now: Instant) -> Option<BankId> {
+        let first = self.substitute.filter(|_| shape.byte_count <= MAX_BATCH_BYTES && !shape.is_chained)?;
+        self.substitutes.reserve_node(first, shape.byte_count, false, now)
+    }
+
     /// Returns the node to compare with, if a comparison is due.
     fn select_rival(
         &mut self,
@@ -186,7 +199,7 @@ impl EntrySelector {
         let tail_latency = find_tail_latency(&self.entry_latencies);
         self.usual_latency = tail_latency.or(self.usual_latency);
         // A node that has stopped gives no latencies, so the age of its open batches counts too.
-        let max_age = self.usual_latency?.mul_f64(MOVE_FACTOR);
+        let max_age = self.find_usual_latency()?.mul_f64(MOVE_FACTOR);
         let latency =
             tail_latency.max(self.find_open_time().map(|time| now - time).filter(|age| *age > max_age))?;
         let is_slow = latency > self.min_latency;
@@ -284,11 +297,20 @@ impl EntrySelector {
         self.start_round(None);
     }
 
-    /// Runs when the own node answers no ping, and `answering_node` has answered a batch in its place. Each call
+    /// Runs when the own node answers no ping, and `answering_node` does. Each call
     /// would find that node by itself, but a busy client's calls would overload it.
-    pub fn record_silence(&mut self, answering_node: BankId, rivals: &[BankId], now: Instant) {
-        if self.substitute.is_none() && self.usual_latency.is_some() && rivals.contains(&answering_node) {
-            self.move_batches(answering_node, rivals, now);
+    pub fn record_silence(
+        &mut self,
+        answering_node: BankId,
+        list_rivals: impl FnOnce() -> Vec<BankId>,
+        now: Instant,
+    ) {
+        if self.substitute.is_none()
+            && self.find_usual_latency().is_some()
+            && let rivals = list_rivals()
+            && rivals.contains(&answering_node)
+        {
+            self.move_batches(answering_node, &rivals, now);
         }
     }
 
@@ -471,6 +493,12 @@ mod tests {
     }
 
     #[test]
+    fn batches_leave_a_node_that_is_slow_from_the_start() {
+        let times = list_move_times(2, |is_own, _, _| if is_own { 3_000 } else { 90 });
+        assert!(matches!(times[..], [..1_000]), "{times:?}");
+    }
+
+    #[test]
     fn returns_to_a_node_that_is_slow_only_under_load_become_rare() {
         let times = list_move_times(120, |is_own, _, is_moved| if is_own && !is_moved { 600 } else { 90 });
         assert!((5..=19).contains(&times.len()), "{times:?}");
@@ -481,7 +509,11 @@ mod tests {
         for (duration_s, expected_substitute) in [(0, None), (1, Some(get_bank(2)))] {
             let mut simulation = Simulation::new();
             simulation.send_batches(duration_s, |_, _| Some(90));
-            simulation.selector.record_silence(get_bank(2), &[1, 2, 3].map(get_bank), simulation.now);
+            simulation.selector.record_silence(
+                get_bank(2),
+                || (1..4).map(get_bank).collect(),
+                simulation.now,
+            );
             assert_eq!(simulation.select_node(600).substitute, expected_substitute);
         }
     }

@@ -10,6 +10,7 @@ use crate::{
     Client, ClientError, NodeFailure,
     chain_table::{ChainLink, Route},
     connection::Liveness,
+    entry_routing::Detour,
     failover_window::{Admission, FailoverPermit, FailoverWindow},
     hedging::{CallKind, HedgeTimer},
     node::Node,
@@ -172,10 +173,17 @@ impl Schedule<'_> {
         let is_silent = is_silent?;
         // The candidate is pinged while the awaited nodes' pings are still in flight.
         let candidates = fallback_index.into_iter().chain(self.list_untried_indexes());
-        let (index, liveness) = candidates
-            .map(|index| (index, check_node(index)))
-            .find(|(_, liveness)| *liveness != Liveness::Silent)?;
-        (is_silent && liveness == Liveness::Responsive).then_some(index)
+        // A whole site can be silent, so each silent candidate lets two more be pinged at a time.
+        let mut ping_count = 1;
+        for index in candidates {
+            match check_node(index) {
+                Liveness::Responsive => return is_silent.then_some(index),
+                Liveness::Silent => ping_count += 2,
+                Liveness::Unknown if ping_count > 1 => ping_count -= 1,
+                Liveness::Unknown => break,
+            }
+        }
+        None
     }
 
     /// Returns when the liveness of the awaited nodes must be checked next.
@@ -259,7 +267,7 @@ impl Client {
     where
         F: Future<Output = Result<T, NodeFailure>>,
     {
-        self.call_in_chain(kind, None, attempt).await
+        self.call_in_chain(kind, None, None, attempt).await
     }
 
     /// Like [`Self::call_with_failover`]. While the predecessor of `link` is in flight, the call asks only
@@ -268,6 +276,7 @@ impl Client {
         &self,
         kind: CallKind,
         mut link: Option<ChainLink<'_>>,
+        mut detour: Option<&mut Detour<'_>>,
         attempt: impl Fn(Arc<Node>) -> F,
     ) -> Result<T, ClientError>
     where
@@ -348,7 +357,13 @@ impl Client {
             } else if now >= tick_time {
                 let fallback_index =
                     hedging.get_fallback_node().and_then(|bank| schedule.find_untried_index(bank));
-                if let Some(index) = schedule.find_substitute_index(fallback_index, now, tick) {
+                let responsive_index = schedule.find_substitute_index(fallback_index, now, tick);
+                let responsive_node = responsive_index.map(|index| schedule.nodes[index].get_bank());
+                let detour = detour.as_mut().filter(|_| schedule.attempts.len() == 1);
+                let detour_index = detour.and_then(|detour| {
+                    schedule.find_untried_index(detour.select_node(responsive_node, now)?)
+                });
+                if let Some(index) = detour_index.or(responsive_index) {
                     started = schedule.start_attempt(Some(index), now);
                 } else if timer.is_hedge_due(now, delay, fallback_index.is_some() || running.is_empty())
                     && gate.try_open(now)

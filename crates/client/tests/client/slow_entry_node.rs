@@ -116,3 +116,22 @@ async fn a_burst_that_exceeds_one_substitute_spreads_over_the_other_voters() {
     let asked = cluster.list_asked_nodes();
     assert!(asked.contains(&2), "{asked:?}");
 }
+
+#[tokio::test]
+async fn batches_that_wait_at_the_own_node_follow_a_move_before_their_hedge() {
+    let cluster = MockCluster::start(4).await;
+    cluster.set_behavior(0, |_, _| Reply::Ignore);
+    let options = ClientOptions { hedge_delay: HEDGE_DELAY, ..cluster.build_options() };
+    let client = Client::new(options).unwrap().with_timeout(20 * HEDGE_DELAY);
+    let mut calls = Vec::new();
+    while !cluster.list_asked_nodes().ends_with(&[1; 10]) {
+        assert!(calls.len() < 1_000, "the asked nodes are {:?}", cluster.list_asked_nodes());
+        let (client, batch) = (client.clone(), cluster.sign_batch(&format!("b-{}", calls.len())));
+        calls.push(tokio::spawn(async move { client.submit_batch(&batch).await.map(|_| Instant::now()) }));
+        sleep(Duration::from_millis(30)).await;
+    }
+    let move_time = Instant::now();
+    let end_times = futures_util::future::try_join_all(calls).await.unwrap();
+    let last_time = end_times.into_iter().map(Result::unwrap).max().unwrap();
+    assert!(last_time < move_time + HEDGE_DELAY * 3 / 4, "{:?}", last_time - move_time);
+}
