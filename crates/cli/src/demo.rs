@@ -12,8 +12,8 @@ use meridel_client::{Client, get_unix_ms};
 use meridel_devnet::{DEFAULT_BALANCE_MAJOR_UNITS, Devnet, DevnetOptions};
 use meridel_iso20022::{Directory, ParseOptions, parse_payment_file};
 use meridel_types::{
-    Approval, BankId, Batch, DEFAULT_VALIDITY_MS, Date, MotionAction, Outcome, Priority, Receipt,
-    ReceiptFile, SignedMotion, Transfer, select_default_scheme,
+    Approval, BankId, Batch, DEFAULT_VALIDITY_MS, Date, MotionAction, Priority, Receipt, ReceiptFile,
+    SignedMotion, Transfer, select_default_scheme,
 };
 use serde_json::{Value, json};
 
@@ -187,7 +187,7 @@ impl Demo<'_> {
         }
         let (client, receipt) = last.expect("the circle has three banks");
         let status = client.wait_for_outcomes(receipt, Duration::ZERO).await?;
-        ensure!(status.count_transfers(Outcome::Settled) == 1, "the ledger has not resolved the gridlock");
+        ensure!(status.count_outcomes().settled_count == 1, "the ledger has not resolved the gridlock");
         for resolved in status.resolved.values() {
             let resolution = client.get_committed_receipt(resolved.position).await?;
             self.print_detail(&describe_entry(client.get_genesis(), resolution.position, &resolution.entry))?;

@@ -4,7 +4,7 @@ use meridel_client::LedgerStatus;
 use meridel_iso20022::format_amount;
 use meridel_types::{
     Addresses, BankId, Batch, BatchResult, BatchStatus, Currency, Decision, Entry, EntryBody, Genesis, Halt,
-    Member, Membership, MotionAction, Outcome, Receipt, TradeTerms, Transfer, TransferRecord,
+    Member, Membership, MotionAction, Outcome, OutcomeCounts, Receipt, TradeTerms, Transfer, TransferRecord,
 };
 use serde::Serialize;
 
@@ -173,11 +173,17 @@ fn describe_record(batch: &Batch) -> String {
 }
 
 fn summarize_outcomes(outcomes: &[Outcome]) -> String {
-    let count_transfers = |expected| outcomes.iter().filter(|outcome| **outcome == expected).count();
-    let text = format!("{} of {} transfers settled", count_transfers(Outcome::Settled), outcomes.len());
-    match count_transfers(Outcome::Queued) {
-        0 => text,
-        queued_count => format!("{text}, {queued_count} queued"),
+    let OutcomeCounts { settled_count, waiting_count, .. } = outcomes.iter().copied().collect();
+    let text = format!("{settled_count} of {} transfers settled", outcomes.len());
+    if waiting_count == 0 { text } else { format!("{text}, {waiting_count} queued") }
+}
+
+/// Returns the `result` of a command's JSON output.
+pub fn get_result_name(result: &BatchResult) -> &'static str {
+    match result {
+        BatchResult::Executed(_) => "receipt",
+        BatchResult::Conflict => "conflict",
+        BatchResult::Expired => "expired",
     }
 }
 
@@ -246,7 +252,7 @@ pub fn describe_batch_status(genesis: &Genesis, status: &BatchStatus) -> String 
     let outcomes = Vec::from_iter(status.list_statuses().map(|newest| newest.outcome));
     let mut text = summarize_with_outcomes(genesis, *position, entry, &outcomes);
     for (record, newest) in std::iter::zip(entry.list_transfers(*position), status.list_statuses()) {
-        if record.outcome != Outcome::Settled {
+        if !record.outcome.is_settled() {
             let (number, transfer) = (record.transfer_index + 1, describe_transfer(genesis, record.transfer));
             text += &format!("\n  transfer {number}: {transfer}: {}", format_name(newest.outcome));
             text.extend((newest.position != *position).then(|| format!(" at position {}", newest.position)));

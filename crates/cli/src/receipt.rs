@@ -7,14 +7,14 @@ use clap::Args;
 use meridel_client::{Client, ClientConfig, Verifier};
 use meridel_keystore::read_genesis;
 use meridel_types::{
-    BankId, BatchResult, BatchStatus, Decision, EntryBody, Genesis, Membership, Outcome, QueuedTransfer,
-    RECEIPT_VERSION, Receipt, ReceiptFile,
+    BankId, BatchStatus, Decision, EntryBody, Genesis, Membership, Outcome, QueuedTransfer, RECEIPT_VERSION,
+    Receipt, ReceiptFile,
 };
 use serde::Serialize;
 
 use crate::{
     connect::{ClientArguments, refresh_members},
-    describe::describe_entry,
+    describe::{describe_entry, get_result_name},
     files::{OutputFile, check_version, read_json},
     output::Output,
 };
@@ -53,12 +53,11 @@ impl<'a> ReceiptSummary<'a> {
     pub fn new(receipt: &'a Receipt) -> Self {
         let (result, body) = match &receipt.entry.body {
             EntryBody::Batch { batch, result } => {
-                let (result, outcomes) = match result {
-                    BatchResult::Executed(outcomes) => ("receipt", outcomes.clone()),
-                    BatchResult::Conflict => ("conflict", Vec::new()),
-                    BatchResult::Expired => ("expired", Vec::new()),
-                };
-                (result, BodySummary::Batch { debtor: batch.debtor, batch_id: &batch.batch_id, outcomes })
+                let outcomes = receipt.entry.find_outcomes().unwrap_or_default().to_vec();
+                (
+                    get_result_name(result),
+                    BodySummary::Batch { debtor: batch.debtor, batch_id: &batch.batch_id, outcomes },
+                )
             }
             EntryBody::Resolution { transfers } => ("receipt", BodySummary::Resolution { transfers }),
             EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {

@@ -132,7 +132,7 @@ impl Client {
         let waiting_count = read.queue.iter().filter(|queued| queued.batch_position == position).count();
         // The read proves how many still wait, so the history is needed only up to the resolution of the others.
         let mut reader = None;
-        while status.count_transfers(Outcome::Queued) > waiting_count {
+        while status.count_outcomes().waiting_count > waiting_count {
             let reader = reader.get_or_insert_with(|| self.read_history(*cursor, read.ledger));
             let page = reader.read_page().await?.ok_or_else(|| {
                 ClientError::Inconsistent(format!(

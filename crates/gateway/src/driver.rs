@@ -251,7 +251,7 @@ impl Driver {
     /// Returns the receipt of a copy with another spelling of the id that waits, if `receipt` pays nothing. A report
     /// of `receipt` would call the payment rejected while it can still settle.
     async fn select_receipt(&self, payment: &Payment, receipt: Receipt) -> Result<Receipt> {
-        if receipt.entry.count_settled_transfers() + receipt.entry.count_queued_transfers() == 0
+        if receipt.entry.count_outcomes().count_unrejected() == 0
             && let Some(OrderedCopy { position, waiting_count: 1.., .. }) =
                 self.find_paid_position(payment).await?
         {

@@ -4,7 +4,7 @@ use std::{fmt, time::Duration};
 
 use axum::http::StatusCode;
 use meridel_iso20022::{PaymentStatus, StatusReport};
-use meridel_types::{Outcome, Receipt};
+use meridel_types::Receipt;
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -147,7 +147,7 @@ impl Monitor {
     }
 
     pub fn record_final_result(&self, payment: &Payment, result: &PaymentResult) {
-        let (batch, settled) = (&payment.batch, result.count_transfers(Outcome::Settled));
+        let (batch, settled) = (&payment.batch, result.count_outcomes().settled_count);
         let (status, rejected) =
             (result.get_status_name(batch.transfers.len()), batch.transfers.len() - settled);
         self.results.get_or_create(&[("status", status.into())]).inc();

@@ -1,7 +1,7 @@
 //! The result of a payment, and the status of each of its transfers.
 
 use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, Rejection, StatusReport};
-use meridel_types::{BatchResult, BatchStatus, Entry, EntryBody, Outcome, Receipt};
+use meridel_types::{BatchResult, BatchStatus, Entry, EntryBody, OutcomeCounts, Receipt};
 use serde::{Deserialize, Serialize};
 
 use crate::classification::{Duplicate, KnownBatch, Status};
@@ -76,8 +76,8 @@ impl PaymentResult {
         if let Self::Ordered(status) = self { Some(&status.receipt) } else { None }
     }
 
-    pub(crate) fn count_transfers(&self, outcome: Outcome) -> usize {
-        if let Self::Ordered(status) = self { status.count_transfers(outcome) } else { 0 }
+    pub(crate) fn count_outcomes(&self) -> OutcomeCounts {
+        if let Self::Ordered(status) = self { status.count_outcomes() } else { OutcomeCounts::default() }
     }
 
     /// Whether its entry has queued a transfer, which may have ended since.
@@ -87,11 +87,8 @@ impl PaymentResult {
 
     /// Returns the `status` of the report on a payment of `transfer_count` transfers.
     pub(crate) fn get_status_name(&self, transfer_count: usize) -> &'static str {
-        format_status(
-            self.count_transfers(Outcome::Settled),
-            self.count_transfers(Outcome::Queued),
-            transfer_count,
-        )
+        let OutcomeCounts { settled_count, waiting_count, .. } = self.count_outcomes();
+        format_status(settled_count, waiting_count, transfer_count)
     }
 
     /// Whether the payment has used up its batch id.
@@ -100,7 +97,7 @@ impl PaymentResult {
     }
 
     pub(crate) fn has_rejected_transfer(&self) -> bool {
-        let unrejected_count = self.count_transfers(Outcome::Settled) + self.count_transfers(Outcome::Queued);
+        let unrejected_count = self.count_outcomes().count_unrejected();
         let batch = self.get_receipt().map(|receipt| receipt.entry.as_batch());
         batch.is_none_or(|batch| batch.is_some_and(|batch| unrejected_count < batch.transfers.len()))
     }

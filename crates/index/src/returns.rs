@@ -1,7 +1,7 @@
 //! Checks a return against the credit that it pays back. See docs/payment-files.md#returns.
 
 use meridel_iso20022::{Reason, Rejection, format_amount};
-use meridel_types::{BankId, Currency, DAY_MS, Outcome, Transfer, Uetr};
+use meridel_types::{BankId, Currency, DAY_MS, Transfer, Uetr};
 
 use crate::{Freshness, HistoryIndex, LookupKey, LookupQuery, MatchOutcome, TransferMatch, error::Result};
 
@@ -71,7 +71,7 @@ impl HistoryIndex {
             let page = self.find_transfers(&query, Freshness::Fresh).await?;
             let start_ms = page.coverage.ledger_time_ms.saturating_sub(RETURN_PERIOD_DAYS * DAY_MS);
             let matches = page.transfers.into_iter().filter(|found| {
-                matches!(found.outcome, MatchOutcome::Transfer(Outcome::Settled))
+                matches!(found.outcome, MatchOutcome::Transfer(outcome) if outcome.is_settled())
                     && found.time_ms >= start_ms
                     && is_match(found)
             });

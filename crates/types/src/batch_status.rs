@@ -14,6 +14,33 @@ define_formats! {
     }
 }
 
+/// The number of transfers in each of the three states that an outcome can mean.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OutcomeCounts {
+    pub settled_count: usize,
+    pub waiting_count: usize,
+    pub rejected_count: usize,
+}
+
+impl FromIterator<Outcome> for OutcomeCounts {
+    fn from_iter<I: IntoIterator<Item = Outcome>>(outcomes: I) -> Self {
+        let mut counts = Self::default();
+        for outcome in outcomes {
+            counts.settled_count += usize::from(outcome.is_settled());
+            counts.waiting_count += usize::from(!outcome.is_final());
+            counts.rejected_count += usize::from(outcome.is_rejected());
+        }
+        counts
+    }
+}
+
+impl OutcomeCounts {
+    /// Returns the number of transfers that have settled or may still settle.
+    pub fn count_unrejected(&self) -> usize {
+        self.settled_count + self.waiting_count
+    }
+}
+
 /// By transfer index: the final statuses that resolutions have given to queued transfers of one batch.
 pub type Resolved = BTreeMap<u16, TransferStatus>;
 
@@ -50,20 +77,25 @@ impl BatchStatus {
         })
     }
 
-    /// Counts the transfers whose newest outcome is `outcome`.
-    pub fn count_transfers(&self, outcome: Outcome) -> usize {
-        self.list_statuses().filter(|status| status.outcome == outcome).count()
+    /// Counts the newest outcomes.
+    pub fn count_outcomes(&self) -> OutcomeCounts {
+        self.list_statuses().map(|status| status.outcome).collect()
     }
 
     /// Whether no transfer waits.
     pub fn is_final(&self) -> bool {
-        self.count_transfers(Outcome::Queued) == 0
+        self.count_outcomes().waiting_count == 0
     }
 }
 
 impl Entry {
+    /// Counts the outcomes of an executed batch or of a resolution.
+    pub fn count_outcomes(&self) -> OutcomeCounts {
+        self.list_transfers(0).map(|record| record.outcome).collect()
+    }
+
     /// Counts the transfers that this entry puts in a queue.
     pub fn count_queued_transfers(&self) -> usize {
-        self.find_outcomes().unwrap_or_default().iter().filter(|outcome| !outcome.is_final()).count()
+        self.count_outcomes().waiting_count
     }
 }

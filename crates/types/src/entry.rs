@@ -145,6 +145,15 @@ impl Outcome {
     pub fn is_final(self) -> bool {
         self != Self::Queued
     }
+
+    pub fn is_settled(self) -> bool {
+        self == Self::Settled
+    }
+
+    /// Returns true if the transfer has moved no money, and never will.
+    pub fn is_rejected(self) -> bool {
+        self.is_final() && !self.is_settled()
+    }
 }
 
 impl Entry {
@@ -187,7 +196,7 @@ impl Entry {
     /// movements of money from the history uses this list.
     #[inline]
     pub fn list_settled_transfers(&self, position: u64) -> impl Iterator<Item = SettledTransfer<'_>> {
-        self.list_transfers(position).filter(|record| record.outcome == Outcome::Settled)
+        self.list_transfers(position).filter(|record| record.outcome.is_settled())
     }
 
     pub fn count_settled_transfers(&self) -> usize {

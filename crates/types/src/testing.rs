@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use crate::{
-    Addresses, Approval, BankId, Batch, Certificate, Currency, CurrencyDefinition, DEFAULT_VALIDITY_MS, Date,
-    EquivocationProof, GENESIS_VERSION, Genesis, GenesisAccount, Hash, Header, HistoryCheck, Member,
-    MemberSecrets, Membership, Motion, MotionAction, Nonce, SignatureScheme, SignedBatch, SignedMotion,
-    SignedStatement, Statement, StatementKind, Transfer, VoterIndex, Withdrawal,
+    Addresses, Approval, BankId, Batch, BatchResult, Certificate, Currency, CurrencyDefinition,
+    DEFAULT_VALIDITY_MS, Date, EntryBody, EquivocationProof, GENESIS_VERSION, Genesis, GenesisAccount, Hash,
+    Header, HistoryCheck, Member, MemberSecrets, Membership, Motion, MotionAction, Nonce, Outcome,
+    SignatureScheme, SignedBatch, SignedMotion, SignedStatement, Statement, StatementKind, Transfer,
+    VoterIndex, Withdrawal,
 };
 
 /// 2027-01-01T12:00:00Z.
@@ -143,6 +144,11 @@ impl TestConsortium {
         let votes = membership.aggregate_votes(&digest, votes).expect("secrets holds the current keys");
         Arc::new(Certificate { kind, header, votes })
     }
+}
+
+/// Returns the body of an entry in which every transfer of `batch` has settled.
+pub fn build_settled_body(batch: SignedBatch) -> EntryBody {
+    EntryBody::Batch { result: BatchResult::Executed(vec![Outcome::Settled; batch.transfers.len()]), batch }
 }
 
 /// Returns the record with which a gateway of 0.4.0 refuses `batch`, whose date window had ended at `check`.

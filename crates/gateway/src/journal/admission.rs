@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use meridel_types::{Error, Outcome};
+use meridel_types::Error;
 
 use super::{
     Journal,
@@ -96,9 +96,9 @@ impl StoredPayment {
         let Payment { batch, window, .. } = &*self.payment;
         let status = match &self.result {
             Some(PaymentResult::Ordered(status)) => {
-                let [settled_count, waiting_count] =
-                    [Outcome::Settled, Outcome::Queued].map(|outcome| status.count_transfers(outcome));
-                let rejected_count = batch.transfers.len().saturating_sub(settled_count + waiting_count);
+                let counts = status.count_outcomes();
+                let (waiting_count, rejected_count) =
+                    (counts.waiting_count, batch.transfers.len().saturating_sub(counts.count_unrejected()));
                 Status::Ordered { position: status.receipt.position, rejected_count, waiting_count }
             }
             _ => Status::Open {

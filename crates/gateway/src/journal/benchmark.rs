@@ -16,8 +16,8 @@ use meridel_iso20022::ParseOptions;
 // The programs link its allocator.
 use meridel_node as _;
 use meridel_types::{
-    BankId, BatchResult, Certificate, Date, Entry, EntryBody, Hash, Header, LedgerCommitment, Outcome,
-    Receipt, Signature, SignedBatch, StatementKind,
+    BankId, Certificate, Date, Entry, Hash, Header, LedgerCommitment, Receipt, Signature, SignedBatch,
+    StatementKind,
     testing::{TEST_TIME_MS, TestConsortium},
 };
 use tokio::task::JoinSet;
@@ -97,7 +97,7 @@ fn build_receipt(payment: &Payment, position: u64, template: &Certificate) -> Re
     let halves = ["first", "second"].map(|name| Hash::digest_value(name, &position).0);
     let signature = Signature(halves.as_flattened().try_into().unwrap());
     let batch = SignedBatch::new(payment.build_checked_batch(&ledger, u64::MAX), signature);
-    let body = EntryBody::Batch { batch, result: BatchResult::Executed(vec![Outcome::Settled]) };
+    let body = meridel_types::testing::build_settled_body(batch);
     let header = Header { ledger, ..template.header };
     Receipt {
         position,

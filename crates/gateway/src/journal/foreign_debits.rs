@@ -34,9 +34,7 @@ type Debit = (u64, String, Hash);
 
 pub(super) fn list_debits(entries: &[(u64, Entry)]) -> Vec<Debit> {
     let convert = |(position, entry): &(u64, Entry)| {
-        let batch = entry
-            .as_batch()
-            .filter(|_| entry.count_settled_transfers() + entry.count_queued_transfers() > 0)?;
+        let batch = entry.as_batch().filter(|_| entry.count_outcomes().count_unrejected() > 0)?;
         Some((*position, batch.batch_id.clone(), compute_signed_hash(batch)))
     };
     entries.iter().filter_map(convert).collect()

@@ -6,7 +6,7 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
 use meridel_types::{
-    Batch, CancelledBatch, Date, Entry, EntryBody, Hash, Outcome, Receipt, TransactionDigest, TransactionIds,
+    Batch, CancelledBatch, Date, Entry, EntryBody, Hash, Receipt, TransactionDigest, TransactionIds,
     TransferRecord, TransferStatus, Uetr, encode,
 };
 use smallvec::SmallVec;
@@ -55,10 +55,9 @@ const TRANSACTION_KEY_BYTES: usize = 30;
 
 /// Returns the transfers of `entry` that have settled or may still settle, each with the end of its keys.
 fn list_payable_transfers(entry: &Entry) -> impl Iterator<Item = (TransferRecord<'_>, SmallVec<[u8; 2]>)> {
-    entry.list_transfers(0).filter_map(|record| match record.outcome {
-        Outcome::Settled => Some((record, SmallVec::new())),
-        Outcome::Queued => Some((record, (record.transfer_index as u16).to_be_bytes().into())),
-        _ => None,
+    entry.list_transfers(0).filter(|record| !record.outcome.is_rejected()).map(|record| {
+        let index = (record.transfer_index as u16).to_be_bytes();
+        (record, if record.outcome.is_final() { SmallVec::new() } else { index.into() })
     })
 }
 
@@ -77,10 +76,9 @@ impl Settlement {
         let Some(&index) = suffix.first_chunk() else { return Ok(Some(self)) };
         Ok(match find_final_status(records, self.position, u16::from_be_bytes(index))? {
             None => Some(Self { is_waiting: true, ..self }),
-            Some(TransferStatus { outcome: Outcome::Settled, position, .. }) => {
-                Some(Self { position, ..self })
+            Some(TransferStatus { outcome, position, .. }) => {
+                outcome.is_settled().then_some(Self { position, ..self })
             }
-            Some(_) => None,
         })
     }
 
@@ -219,7 +217,7 @@ pub(super) fn list_ordered_batches(records: Records, batch_id: &str) -> Result<V
         if let Some(&queued_count) = key[prefix.len() + size_of::<u64>()..].first_chunk() {
             let resolved = read_resolved(records, position)?;
             waiting_count = usize::from(u16::from_be_bytes(queued_count)).saturating_sub(resolved.len());
-            let settled_count = resolved.values().filter(|status| status.outcome == Outcome::Settled).count();
+            let settled_count = resolved.values().filter(|status| status.outcome.is_settled()).count();
             rejected_count = rejected_count.saturating_sub(waiting_count + settled_count);
         }
         let content = BatchContent { stated_times: stated_times.0, ..content };

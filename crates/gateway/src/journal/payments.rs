@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_iso20022::{OriginalMessage, Reason, SettlementWindow};
-use meridel_types::{Batch, BatchStatus, DAY_MS, Error, Outcome, Receipt, Resolved};
+use meridel_types::{Batch, BatchStatus, DAY_MS, Error, Receipt, Resolved};
 use serde::Deserialize;
 
 use super::{
@@ -362,8 +362,7 @@ pub(super) fn finish_queued_payment(records: Records, stored: &StoredPayment) ->
     if !status.is_final() {
         return Ok(false);
     }
-    let is_unpaid =
-        |index| status.resolved.get(&(index as u16)).is_some_and(|end| end.outcome != Outcome::Settled);
+    let is_unpaid = |index| status.resolved.get(&(index as u16)).is_some_and(|end| end.outcome.is_rejected());
     refund_transfers(records, &stored.payment, is_unpaid)?;
     let time_ms = status.list_statuses().max_by_key(|status| status.position).map_or(0, |last| last.time_ms);
     store_final_result(records, &stored.payment.batch.batch_id, &encode_result(result, time_ms))

@@ -1,7 +1,7 @@
 //! What each token has used of its `daily_amount`. It changes in the transaction of the payment.
 
 use anyhow::Result;
-use meridel_types::{DAY_MS, Date, Outcome, Receipt};
+use meridel_types::{DAY_MS, Date, Receipt};
 
 use super::{keys::Table, records::Records, retention::schedule_deletion};
 use crate::{
@@ -80,7 +80,7 @@ pub(super) fn charge_token(
 pub(super) fn refund_token(records: Records, payment: &Payment, receipt: Option<&Receipt>) -> Result<()> {
     let outcomes = receipt.and_then(|receipt| receipt.entry.find_outcomes()).unwrap_or_default();
     refund_transfers(records, payment, |index| {
-        !matches!(outcomes.get(index), Some(Outcome::Settled | Outcome::Queued))
+        outcomes.get(index).is_none_or(|outcome| outcome.is_rejected())
     })
 }
 

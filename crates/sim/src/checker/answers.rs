@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    BatchResult, Certificate, Entry, EntryBody, EpochLink, Error, ErrorCode, HistoryPage, Item, ReadProof,
-    ReadQuery, Receipt, StatementKind,
+    Certificate, Entry, EntryBody, EpochLink, Error, ErrorCode, HistoryPage, Item, ReadProof, ReadQuery,
+    Receipt, StatementKind,
     api::{NodeStatus, Request, Response, Verdict},
     merkle,
 };
@@ -116,7 +116,8 @@ impl Checker {
     /// Checks a correct node's refusal. Only `cancelled` is final: the reference allows no later entry for that copy.
     pub(crate) fn observe_refusal(&mut self, request: &Request, error: &Error) -> Result<(), Violation> {
         if let (Request::Submit(Item::Batch(batch)), ErrorCode::Cancelled) = (request, error.code) {
-            let is_executed_copy = |entry: &Entry| matches!(&entry.body, EntryBody::Batch { batch: ordered, result: BatchResult::Executed(_) } if ordered == batch);
+            let is_executed_copy =
+                |entry: &Entry| entry.as_batch() == Some(batch) && entry.find_outcomes().is_some();
             require!(
                 self.model.is_cancelled(batch) && !self.entries.iter().any(is_executed_copy),
                 Receipt,
