@@ -49,10 +49,6 @@ pub(super) struct Settlement {
     pub is_waiting: bool,
 }
 
-/// The lengths of the keys of a transfer that has settled with its batch.
-const UETR_KEY_BYTES: usize = 25;
-const TRANSACTION_KEY_BYTES: usize = 30;
-
 /// Returns the transfers of `entry` that have settled or may still settle, each with the end of its keys.
 fn list_payable_transfers(entry: &Entry) -> impl Iterator<Item = (TransferRecord<'_>, SmallVec<[u8; 2]>)> {
     entry.list_transfers(0).filter(|record| !record.outcome.is_rejected()).map(|record| {
@@ -237,11 +233,13 @@ pub(super) fn find_entry_time_ms(records: Records, status: Status) -> Result<Opt
 
 pub(super) fn list_settlements(records: Records, uetr: Option<Uetr>) -> Result<Vec<Settlement>> {
     let Some(uetr) = uetr else { return Ok(Vec::new()) };
-    let settlements =
-        records.list_prefix::<Settlement>(&Table::Settlements.build_key(&[&uetr.0]))?.into_iter();
+    let prefix = Table::Settlements.build_key(&[&uetr.0]);
+    let (settlements, suffix_start) =
+        (records.list_prefix::<Settlement>(&prefix)?, prefix.len() + size_of::<u64>());
     settlements
+        .into_iter()
         .filter_map(|(key, settlement)| {
-            settlement.apply_resolution(&key[UETR_KEY_BYTES..], records).transpose()
+            settlement.apply_resolution(&key[suffix_start..], records).transpose()
         })
         .collect()
 }
@@ -249,16 +247,21 @@ pub(super) fn list_settlements(records: Records, uetr: Option<Uetr>) -> Result<V
 /// A settled or queued transfer, and the `signer.id` of its batch.
 type TransactionRecord = (Settlement, Trailing<u64>);
 
+/// Returns each record with the part of its key after the position and the transfer index.
 fn read_transactions(records: Records, identifier: Identifier) -> Result<Vec<(Vec<u8>, TransactionRecord)>> {
-    records.list_prefix(&Table::Transactions.build_key(&[&encode(&identifier)]))
+    let prefix = Table::Transactions.build_key(&[&encode(&identifier)]);
+    let (mut found, suffix_start) =
+        (records.list_prefix(&prefix)?, prefix.len() + size_of::<u64>() + size_of::<u32>());
+    found.iter_mut().for_each(|(key, _)| drop(key.drain(..suffix_start)));
+    Ok(found)
 }
 
 /// Returns the settled and the waiting transfers whose batches carry the transaction id of `identifier`.
 pub(super) fn list_transactions(records: Records, identifier: Identifier) -> Result<Vec<KnownTransfer>> {
     let mut transfers = Vec::new();
-    for (record_key, (settlement, _)) in read_transactions(records, identifier)? {
+    for (suffix, (settlement, _)) in read_transactions(records, identifier)? {
         let key = settlement.key;
-        let newest = settlement.apply_resolution(&record_key[TRANSACTION_KEY_BYTES..], records)?;
+        let newest = settlement.apply_resolution(&suffix, records)?;
         transfers.extend(newest.map(|settlement| settlement.into_known(key)));
     }
     Ok(transfers)

@@ -25,6 +25,7 @@ mod operations;
 mod ordering;
 mod proxy;
 mod queue;
+mod queue_races;
 mod readings;
 mod requests;
 mod retention;

@@ -168,6 +168,17 @@ fn new_journal_holds_a_copy_of_a_waiting_transfer_and_learns_each_end_from_the_h
 }
 
 #[apply(register_test!)]
+fn transaction_id_of_a_later_transfer_of_a_batch_is_free_after_its_cancellation() {
+    let cluster = start_unfunded();
+    let gateway = cluster.start_gateway(0);
+    queue_message(&gateway, "both", &build_pacs_without_uetrs("both", &[(1, 10), (2, 10)]));
+    assert_eq!(gateway.withdraw_payment("both").status, 200);
+    fund_bank(&cluster, 1000);
+    let correction = build_pacs_without_uetrs("correction", &[(2, 10)]);
+    assert_eq!(gateway.post_xml("", &correction).list_codes(), ["ACSC"]);
+}
+
+#[apply(register_test!)]
 fn restored_journal_reports_the_resolutions_after_its_backup() {
     let cluster = start_unfunded();
     let gateway = cluster.start_gateway(0);
