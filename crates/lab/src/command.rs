@@ -12,10 +12,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use meridel_client::get_unix_ms;
-use meridel_types::{MAX_BANK_WAITING_COUNT, MAX_MEMBER_COUNT};
+use meridel_types::{MAX_BANK_WAITING_COUNT, MAX_VOTER_COUNT};
 
 use crate::{
-    cluster::{Cluster, ClusterOptions, ClusterPlan, read_strategy},
+    cluster::{Cluster, ClusterOptions, ClusterPlan, MemberOptions, read_strategy},
     load::{GRACE_US, HaltPolicy, MessageFormat, Schedule, Workload, WorkloadOptions},
     report::Record,
     scenario::{Fault, Scenario, parse_seconds, validate_faults},
@@ -59,10 +59,7 @@ fn parse_banks(text: &str) -> Result<BTreeSet<usize>> {
     for range in text.split(',') {
         let (first, last) = range.split_once('-').unwrap_or((range, range));
         let (first, last): (usize, usize) = (first.parse()?, last.parse()?);
-        ensure!(
-            first <= last && last < MAX_MEMBER_COUNT,
-            "{range} is not an ascending range of bank indexes"
-        );
+        ensure!(first <= last && last < MAX_VOTER_COUNT, "{range} is not an ascending range of bank indexes");
         banks.extend(first..=last);
     }
     Ok(banks)
@@ -92,6 +89,7 @@ struct Run<'a> {
     gateways: Option<GatewayPlan>,
     /// For each bank.
     waiting_count: u16,
+    members: MemberOptions,
     /// The allowance that the load needs, or 0 to leave it as it is.
     daily_bytes: u64,
     /// By bank index, unless `--clients-per-bank` is set.
@@ -148,6 +146,7 @@ impl Run<'_> {
             Duration::from_millis(time_ms / 2).max(Duration::from_secs(1))
         }))?;
         cluster.ensure_allowance(self.daily_bytes)?;
+        cluster.register_members(self.members)?;
         if let Some(GatewayPlan { program, banks, format }) = &self.gateways {
             cluster.start_gateways(program, banks, *format)?;
         }
@@ -233,6 +232,8 @@ pub struct BenchArguments {
     #[command(flatten)]
     workload: WorkloadOptions,
     #[command(flatten)]
+    members: MemberOptions,
+    #[command(flatten)]
     faults: FaultOptions,
     #[command(flatten)]
     new_cluster: ClusterOptions,
@@ -249,12 +250,14 @@ pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
         gateway_program,
         waiting_transfers: waiting_count,
         mut workload,
+        members,
         faults,
         new_cluster,
         target,
     } = arguments;
     let duration_us = duration_s.as_micros() as u64;
     let cluster = target.open_cluster(&ClusterPlan::new(new_cluster))?;
+    cluster.select_paying_members(members)?;
     let mut signer = cluster.build_signer(duration_us)?;
     if let Some(debtors) = &debtors {
         let bank_count = cluster.get_voter_count();
@@ -268,7 +271,7 @@ pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
         workload.repeated_uetr_share = 0.0;
     }
     let (history_path, drops_refused) = (history.as_deref(), workload.drop_refused);
-    let workload = Workload::new(workload, cluster.get_genesis(), signer)?;
+    let workload = Workload::with_members(workload, cluster.get_genesis(), signer, members.paying_members)?;
     let workload = if debtors.is_some() { workload.with_whole_rate() } else { workload };
     let (daily_bytes, client_counts) =
         (workload.estimate_daily_bytes(duration_s.as_secs_f64()), workload.list_client_counts());
@@ -276,6 +279,7 @@ pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
         target: &target,
         duration_us,
         waiting_count,
+        members,
         faults,
         history_path,
         drops_refused,
@@ -333,6 +337,7 @@ pub fn run_scenario(arguments: RunArguments) -> Result<Record> {
         drops_refused: false,
         gateways: None,
         waiting_count: 0,
+        members: MemberOptions::default(),
         daily_bytes: 0,
         client_counts: vec![1; cluster.get_voter_count()],
     }

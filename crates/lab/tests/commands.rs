@@ -172,3 +172,13 @@ fn refuses_invalid_options_by_name() {
     }
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn members_without_a_node_share_the_load() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "bench --voters 4 --rate 200 --duration-s 1 --skew 0 --members 12 --paying-members 6";
+    let report = parse_report(&run_lab(directory.path(), arguments));
+    assert_eq!(report["bank_p99_ms"].as_object().unwrap().len(), 10, "{report}");
+    assert_eq!(report["check"]["is_conservation_checked"], true);
+    assert!(report["rejected_transfer_count"].as_u64().unwrap() < 50, "{report}");
+}

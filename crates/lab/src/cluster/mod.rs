@@ -5,6 +5,7 @@ mod allowance;
 mod churn;
 mod faults;
 mod governance;
+mod members;
 mod options;
 mod resources;
 mod strategy;
@@ -28,7 +29,9 @@ use meridel_types::{
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-pub use self::{faults::*, governance::*, options::*, resources::*, strategy::read_strategy};
+pub use self::{
+    faults::*, governance::*, members::MemberOptions, options::*, resources::*, strategy::read_strategy,
+};
 use crate::{
     link::{LINK_FAULTS_FILE_NAME, LinkFaults, ShapedNetwork},
     load::{BatchSigner, GatewayClient, LoadClient, MessageFormat},
@@ -54,6 +57,8 @@ pub struct Cluster {
     /// Knows every node's operator token.
     operator: Client,
     secrets: Vec<OnceLock<MemberSecrets>>,
+    /// The driven members without a node, by index.
+    paying_members: OnceLock<BTreeMap<usize, MemberSecrets>>,
     liars: Mutex<BTreeSet<usize>>,
     crashes: Mutex<Vec<String>>,
     /// Holds spooled observations, and the cluster itself unless it has a directory of its own.
@@ -102,6 +107,7 @@ impl Cluster {
             operator: Client::new(options)?,
             secrets: devnet.get_nodes().iter().map(|_| OnceLock::new()).collect(),
             gateways: OnceLock::new(),
+            paying_members: OnceLock::new(),
             liars: Mutex::default(),
             crashes: Mutex::default(),
             devnet,
@@ -156,7 +162,7 @@ impl Cluster {
     }
 
     pub fn get_bank_id(&self, index: usize) -> BankId {
-        self.get_node(index).get_bank()
+        self.devnet.get_nodes().get(index).map_or_else(|| BankId::from_devnet_index(index), Node::get_bank)
     }
 
     pub fn find_index(&self, bank: BankId) -> Option<usize> {
@@ -168,15 +174,21 @@ impl Cluster {
     }
 
     fn get_secrets(&self, index: usize) -> Result<&MemberSecrets> {
-        if let Some(secrets) = self.secrets[index].get() {
+        let member_secrets = self.paying_members.get().and_then(|members| members.get(&index));
+        if let Some(secrets) = member_secrets.or_else(|| self.secrets[index].get()) {
             return Ok(secrets);
         }
         let secrets = self.get_node(index).read_secrets()?;
         Ok(self.secrets[index].get_or_init(|| secrets))
     }
 
+    /// Returns the indexes of the banks and members whose load this process sends.
+    pub fn list_debtors(&self) -> impl Iterator<Item = usize> {
+        self.banks.iter().chain(self.paying_members.get().into_iter().flat_map(BTreeMap::keys)).copied()
+    }
+
     pub fn build_signer(&self, duration_us: u64) -> Result<BatchSigner> {
-        let keys = self.banks.iter().map(|&bank| Ok((bank, self.get_secrets(bank)?.payment_key.clone())));
+        let keys = self.list_debtors().map(|bank| Ok((bank, self.get_secrets(bank)?.payment_key.clone())));
         Ok(BatchSigner::new(self.get_genesis(), keys.collect::<Result<_>>()?, duration_us))
     }
 
@@ -197,11 +209,17 @@ impl Cluster {
     /// share one verifier, so this process checks the signatures of each certificate once.
     pub fn connect_clients(&self, client_counts: &[usize]) -> Result<BTreeMap<usize, Vec<LoadClient>>> {
         let mut clients = BTreeMap::<_, Vec<_>>::new();
-        let banks = self.banks.iter().flat_map(|&bank| std::iter::repeat_n(bank, client_counts[bank]));
+        let banks = self.list_debtors().flat_map(|bank| std::iter::repeat_n(bank, client_counts[bank]));
         for (bank, runtime) in banks.zip(self.load_runtimes.iter().cycle()) {
             let mut options =
                 ClientOptions::new(Arc::clone(self.operator.get_verifier()), self.get_bank_id(bank));
             options.access_key = Some(self.get_secrets(bank)?.access_key.clone());
+            if bank >= self.get_voter_count() {
+                options.nodes = self.operator.list_nodes();
+                let entry_node = self.get_bank_id(bank % self.get_voter_count());
+                let entry_index = options.nodes.iter().position(|node| node.bank == entry_node);
+                options.nodes.rotate_left(entry_index.unwrap_or(0));
+            }
             let gateway = self.gateways.get().and_then(|(format, gateways)| {
                 Some(GatewayClient::new(Arc::clone(gateways.get(&bank)?), *format))
             });

@@ -35,7 +35,7 @@ impl BatchSigner {
         self.payment_keys.retain(|bank, _| banks.contains(bank));
     }
 
-    /// An `index` beyond genesis names a bank that is no member.
+    /// An `index` beyond genesis names a member without a node, or a bank that is no member.
     pub fn get_bank_id(&self, index: usize) -> BankId {
         self.bank_ids.get(index).copied().unwrap_or_else(|| BankId::from_devnet_index(index))
     }
@@ -51,7 +51,7 @@ impl BatchSigner {
     }
 
     pub fn build_batch(&self, bank: usize, batch_id: String, transfers: Vec<Transfer>) -> Batch {
-        Batch::new(self.chain_id, self.bank_ids[bank], batch_id, self.date, transfers, self.expires_at_ms)
+        Batch::new(self.chain_id, self.get_bank_id(bank), batch_id, self.date, transfers, self.expires_at_ms)
     }
 
     pub fn add_signature(&self, bank: usize, batch: Batch) -> SignedBatch {

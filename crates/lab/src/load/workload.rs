@@ -106,6 +106,7 @@ pub struct Workload {
     debtor_distribution: WeightedIndex<f64>,
     creditor_distribution: WeightedIndex<f64>,
     bank_count: usize,
+    node_count: usize,
     /// The fraction of all arrivals that belongs to `debtors`.
     share: f64,
     large_batch_bank: usize,
@@ -115,8 +116,18 @@ pub struct Workload {
 
 impl Workload {
     pub fn new(options: WorkloadOptions, genesis: &Genesis, signer: BatchSigner) -> Result<Self> {
-        let bank_count = genesis.members.len();
-        options.validate(bank_count)?;
+        Self::with_members(options, genesis, signer, 0)
+    }
+
+    /// The `member_count` members after those of genesis pay and receive too.
+    pub fn with_members(
+        options: WorkloadOptions,
+        genesis: &Genesis,
+        signer: BatchSigner,
+        member_count: usize,
+    ) -> Result<Self> {
+        let (node_count, bank_count) = (genesis.members.len(), genesis.members.len() + member_count);
+        options.validate(node_count)?;
         let weights = options.compute_weights(bank_count);
         let debtors = signer.list_banks();
         let debtor_distribution = WeightedIndex::new(debtors.iter().map(|&bank| weights[bank]))?;
@@ -131,6 +142,7 @@ impl Workload {
             debtors,
             debtor_distribution,
             bank_count,
+            node_count,
         })
     }
 
@@ -232,14 +244,22 @@ impl Workload {
             }
         };
         let (node, call) = if class == Class::Read {
-            let node = if options.read_any_node { rng.random_range(0..self.bank_count) } else { bank };
+            let node = if options.read_any_node { rng.random_range(0..self.node_count) } else { bank };
             (node, Call::Read(self.draw_currency(rng).code))
         } else {
             let transfers =
                 (0..transfer_count).map(|_| self.draw_transfer(bank, scheduled_us, rng)).collect();
             (bank, Call::Submit(self.signer.sign_batch(bank, batch_id, false, transfers)))
         };
-        Operation { line: 0, class, scheduled_us, first_attempt_us: None, bank, node, call }
+        Operation {
+            line: 0,
+            class,
+            scheduled_us,
+            first_attempt_us: None,
+            bank,
+            node: node % self.node_count,
+            call,
+        }
     }
 
     fn draw_currency(&self, rng: &mut SmallRng) -> CurrencyDefinition {

@@ -200,7 +200,7 @@ impl Inspector<'_> {
 
     fn check_history(self, end: Option<LedgerCommitment>) -> Result<CheckResult> {
         let Self { cluster, events, observations } = self;
-        let debtors = cluster.banks.iter().map(|&bank| cluster.get_bank_id(bank)).collect();
+        let debtors = cluster.list_debtors().map(|bank| cluster.get_bank_id(bank)).collect();
         let mut checker =
             Checker::new(cluster.get_genesis(), debtors, observations, cluster.get_scratch_directory())?;
         let mut failure = None;
