@@ -169,6 +169,11 @@ The rates hold, but p99 is above 200 ms and above Jolteon's. The first second st
 One client thread ends near 28,000 batches/s, so the largest bank's tail in question 6 may have been its load process. Busy banks now get several clients, and a client spreads over several substitutes.
 On one machine, loopback clients bypass the budgets that limit a substitute, and 31 nodes at these rates do not fit. Which banks are slow now, and why, at the two target rates, with a site paused, and with 44% from one bank?
 
+## Question 8
+
+Trees are to replace the relays only if they are quicker at 151 voters under churn, and repair f silent voters. The simulator says so, but its cost of a packet is fitted, and 151 real nodes
+need about 100 cores at peak load. Does that hold on 151 machines of 2 cores at five sites, in runs that alternate with 0.4.0?
+
 ## What stands in the way
 
 1. **A busy bank on a slow node.** A quorum commits a block in 75 to 86 ms, whatever the last machines do. But at 150,000 the largest bank had a p99 of 10 s and six others of 1.7 to 3.9 s, against 0.5 s for the median bank.
