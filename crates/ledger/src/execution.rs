@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use meridel_types::{
-    BatchKey, BatchRecord, Decision, Entry, EntryBody, ExclusionCause, ExecutedEntry, Hash, Item, Motion,
-    MotionAction, Outcome, SignedBatch, compute_uetr_end_day, derive_index_updates,
+    BatchKey, BatchPart, BatchRecord, Decision, Entry, EntryBody, ExclusionCause, ExecutedEntry, Hash, Item,
+    Motion, MotionAction, Outcome, SignedBatch, compute_uetr_end_day, derive_index_updates,
     derive_transaction_records, encode, merkle,
 };
 
@@ -254,14 +254,37 @@ impl Execution {
     }
 
     /// Encodes and hashes the entries.
-    pub fn finish_with_workers(self, workers: &dyn Workers) -> ExecutedBlock {
-        let ExecutedBlock { mut ledger, mut entries, has_displaced_retry, .. } = self.block;
-        workers.process_chunks(&mut entries, |_, entries| {
-            for executed in entries {
+    pub fn finish_with_workers(mut self, workers: &dyn Workers) -> ExecutedBlock {
+        workers.process_chunks(&mut self.block.entries, |_, entries| {
+            for index in 0..entries.len() {
+                BatchPart::Encoding.prefetch_after(index, |index| entries.get(index)?.entry.as_batch());
+                let executed = &mut entries[index];
                 executed.encoded = encode(&executed.entry);
                 executed.leaf_hash = merkle::hash_leaf(&executed.encoded);
             }
         });
+        self.extend_history()
+    }
+
+    /// Returns `None` unless the execution has yielded exactly `entries`. It hashes none of them again, so `leaves`
+    /// must have the encoding and the leaf hash of each.
+    pub fn finish_replay<'a>(
+        mut self,
+        entries: &[Entry],
+        mut leaves: impl Iterator<Item = (&'a [u8], Hash)>,
+    ) -> Option<ExecutedBlock> {
+        if self.block.entries.len() != entries.len() {
+            return None;
+        }
+        for (executed, entry) in std::iter::zip(&mut self.block.entries, entries) {
+            let (encoded, leaf_hash) = leaves.next().filter(|_| executed.entry == *entry)?;
+            (executed.encoded, executed.leaf_hash) = (encoded.to_vec(), leaf_hash);
+        }
+        Some(self.extend_history())
+    }
+
+    fn extend_history(self) -> ExecutedBlock {
+        let ExecutedBlock { mut ledger, entries, has_displaced_retry, .. } = self.block;
         let mut tree_nodes = Vec::with_capacity(entries.len());
         for executed in &entries {
             ledger.frontier.push_and_visit(executed.leaf_hash, |node| tree_nodes.push(node));

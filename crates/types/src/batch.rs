@@ -572,7 +572,7 @@ impl std::ops::Deref for SignedBatch {
 
 impl PartialEq for SignedBatch {
     fn eq(&self, other: &Self) -> bool {
-        self.0.encoded == other.0.encoded
+        Arc::ptr_eq(&self.0, &other.0) || self.0.encoded == other.0.encoded
     }
 }
 

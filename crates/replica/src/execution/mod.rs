@@ -10,13 +10,14 @@ mod tests;
 pub(crate) use executor::{Executor, JobContext, JobOutcome, JobPurpose, ProposalSlot};
 pub(crate) use job::{AssembledBlock, BlockInput};
 pub use job::{ExecutionJob, ExecutionResult};
-use meridel_ledger::{BatchIndex, ExecutedBlock, Execution, Ledger};
-use meridel_types::{Entry, Item, LedgerCommitment};
+use meridel_ledger::{ExecutedBlock, Execution, Ledger};
+use meridel_types::{BatchPart, Entry, Item, LedgerCommitment};
 pub(crate) use previews::Previews;
 
 use crate::{
     BranchIndex, DuplicateTable, Fallible, FatalError, Proposal, TableReader,
     ordering::chain::{Chain, get_parent_key},
+    persistence::encoded_entries::DecodedEntries,
 };
 
 /// Returns the result of `proposal` if it is a valid child of its parent, and its header states that result.
@@ -47,22 +48,21 @@ pub(crate) fn execute_block(
 pub(crate) fn execute_entries(
     ledger: &Ledger,
     index: &BranchIndex<'_, impl TableReader>,
-    entries: &[Entry],
+    DecodedEntries { encoded, entries, leaf_hashes }: &DecodedEntries,
 ) -> Fallible<ExecutedBlock> {
     let mut execution = Execution::new(ledger);
     execution.screen_batches(entries.iter().filter_map(Entry::as_batch), index);
-    for entry in entries {
+    for (entry_index, entry) in entries.iter().enumerate() {
+        BatchPart::Content.prefetch_after(entry_index, |index| entries.get(index)?.as_batch());
         // A refusal shows in the comparison below.
         _ = execution.apply_certified_entry(entry, index)?;
     }
-    let executed = execution.finish_with_workers(index.get_workers());
-    if !executed.entries.iter().map(|executed| &executed.entry).eq(entries) {
-        return Err(FatalError::Inconsistent(format!(
+    execution.finish_replay(entries, encoded.iter().zip(leaf_hashes.iter().copied())).ok_or_else(|| {
+        FatalError::Inconsistent(format!(
             "the certified entries from position {} on execute differently here",
             ledger.get_size()
-        )));
-    }
-    Ok(executed)
+        ))
+    })
 }
 
 /// Gives `executed` the time of `certified` once it has that size, and fails if it is then another state.

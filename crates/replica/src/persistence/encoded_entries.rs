@@ -76,6 +76,11 @@ impl DecodedEntries {
         Ok(Self { encoded, entries, leaf_hashes })
     }
 
+    pub fn from_entries(entries: &[Entry]) -> Self {
+        let encoded = EncodedEntries::from_entries(entries);
+        Self { leaf_hashes: encoded.compute_leaf_hashes(), encoded, entries: entries.to_vec() }
+    }
+
     pub fn from_encoded(encoded: EncodedEntries) -> Result<Self, Error> {
         let leaf_hashes = encoded.compute_leaf_hashes();
         Self::new(encoded, leaf_hashes, None)

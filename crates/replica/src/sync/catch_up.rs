@@ -355,7 +355,8 @@ impl<S: Store> Replica<S> {
         let is_newer = self.is_new_certificate(StatementKind::Commit, header.get_rank());
         let certified = if is_newer { &header.ledger } else { self.chain.root.get_ledger() };
         let known_count = ledger.get_size().saturating_sub(page.frontier.get_size());
-        let entries = page.entries.get(known_count as usize..).unwrap_or_default();
+        let entries =
+            &DecodedEntries::from_entries(page.entries.get(known_count as usize..).unwrap_or_default());
         conclude_entries(execute_entries(ledger, &BranchIndex::from_store(&self.store), entries)?, certified)
     }
 

@@ -44,7 +44,7 @@ impl ReplayJob {
             earlier.ok_or_else(|| FatalError::Inconsistent("an earlier replay job has failed".into()))?;
         let parent = earlier.first().map_or(&self.stored_ledger, |(ledger, _)| ledger);
         let index = BranchIndex::new(earlier.iter().map(|(_, records)| &**records).collect(), table);
-        let executed = execute_entries(parent, &index, &self.entries.entries)?;
+        let executed = execute_entries(parent, &index, &self.entries)?;
         self.state.get_or_init(|| (executed.ledger.clone(), Arc::clone(&executed.records)));
         Ok(executed)
     }

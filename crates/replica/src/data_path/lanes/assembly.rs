@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use meridel_ledger::{BatchIndex, ExecutedBlock, Execution, Ledger, Unorderable, Wait};
-use meridel_types::{BatchKey, Item, SignedBatch};
+use meridel_types::{BatchKey, BatchPart, Item, SignedBatch};
 
 /// The index of a range in its cut, and of a batch in that range.
 pub(crate) type BatchLocation = (usize, usize);
@@ -58,6 +58,22 @@ impl<I: BatchIndex> Assembler<'_, I> {
     }
 }
 
+/// Returns the first batch of each range, then the second of each, and so on.
+fn interleave_ranges<'a>(ranges: &[&'a [SignedBatch]]) -> Vec<(&'a SignedBatch, BatchLocation)> {
+    let mut offers = Vec::with_capacity(ranges.iter().map(|batches| batches.len()).sum());
+    let mut open_ranges = Vec::from_iter(ranges.iter().enumerate());
+    for batch_index in 0.. {
+        open_ranges.retain(|(_, batches)| batch_index < batches.len());
+        if open_ranges.is_empty() {
+            break;
+        }
+        offers.extend(
+            open_ranges.iter().map(|(index, batches)| (&batches[batch_index], (*index, batch_index))),
+        );
+    }
+    offers
+}
+
 /// Takes the ranges in turns, and skips exactly what the ledger refuses, so a leader cannot censor inside
 /// a range. Every batch must have a verified signature.
 pub(crate) fn assemble_block<I: BatchIndex>(
@@ -67,33 +83,25 @@ pub(crate) fn assemble_block<I: BatchIndex>(
     inline_items: &[Item],
     ranges: &[&[SignedBatch]],
 ) -> Result<Assembly, I::Error> {
-    let batches = Vec::from_iter(ranges.iter().copied().flatten());
+    let offers = interleave_ranges(ranges);
     let (items, (skips, successors)) =
-        (Vec::with_capacity(batches.len() + inline_items.len()), Default::default());
+        (Vec::with_capacity(offers.len() + inline_items.len()), Default::default());
     let mut assembler = Assembler { execution: Execution::new(parent), index, items, skips, successors };
     if !parent.is_closing() {
         assembler.execution.advance_time(time_ms);
+        let batches = offers.iter().map(|(batch, _)| *batch);
         assembler
             .execution
-            .screen_batches(batches.into_iter().chain(inline_items.iter().filter_map(Item::as_batch)), index);
+            .screen_batches(batches.chain(inline_items.iter().filter_map(Item::as_batch)), index);
         // No batch may follow a proof or a motion that halts the ledger or closes the epoch.
         let (batches, others): (Vec<_>, Vec<_>) =
             inline_items.iter().cloned().partition(|item| matches!(item, Item::Batch(_)));
         for item in parent.list_due_upgrades().chain(batches) {
             assembler.offer_item(item, None)?;
         }
-        let mut open_ranges = Vec::from_iter(ranges.iter().enumerate());
-        for batch_index in 0.. {
-            open_ranges.retain(|(_, batches)| batch_index < batches.len());
-            if open_ranges.is_empty() {
-                break;
-            }
-            for &(range_index, batches) in &open_ranges {
-                assembler.offer_item(
-                    Item::Batch(batches[batch_index].clone()),
-                    Some((range_index, batch_index)),
-                )?;
-            }
+        for (offer_index, &(batch, location)) in offers.iter().enumerate() {
+            BatchPart::Content.prefetch_after(offer_index, |index| Some(offers.get(index)?.0));
+            assembler.offer_item(Item::Batch(batch.clone()), Some(location))?;
         }
         others.into_iter().try_for_each(|item| assembler.offer_item(item, None))?;
         assembler.execution.resolve_queues();
