@@ -42,6 +42,7 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::Fragment(_)
         | Message::Site(_)
         | Message::Overlay(_)
+        | Message::LinkProbe(_)
         | Message::Staging(_)
         | Message::Status(_)
         | Message::LaneData(_)

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use meridel_replica::{
-    Cut, CutPreview, Interceptor, LaneData, LaneRange, LaneReference, Message, Now, OverlayMessage, Progress,
-    Proposal, PullRequest, Relayed, Routed, SignedTable, SizeClass, SnapshotRequest, StagedProposal,
-    StagingMessage, Status, SyncResponse, TreeReport, Work,
+    Cut, CutPreview, Interceptor, LaneData, LaneRange, LaneReference, LinkProbe, Message, Now,
+    OverlayMessage, Progress, Proposal, PullRequest, Relayed, Routed, SignedTable, SizeClass,
+    SnapshotRequest, StagedProposal, StagingMessage, Status, SyncResponse, TreeReport, Work,
 };
 use meridel_types::{
     AggregateSignature, Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate,
@@ -401,6 +401,10 @@ impl ExtremeValues {
                     inventory.offered.push(self.context.chain_id);
                 }
             }
+            Message::LinkProbe(probe) => match Arc::make_mut(probe) {
+                LinkProbe::Request { sent_us, .. } => self.mutate_fields(&mut [sent_us]),
+                LinkProbe::Reply { sent_us, received_us } => self.mutate_fields(&mut [sent_us, received_us]),
+            },
             Message::HealthReport { is_full, prefers_lanes, .. } => {
                 (*is_full, *prefers_lanes) = (!*is_full, !*prefers_lanes)
             }

@@ -64,7 +64,8 @@ impl Accounts {
         currency: Currency,
         amount: u64,
     ) -> Outcome {
-        let [source, target] = [debtor, creditor].map(|index| find_indexed_account(&self.0[index], currency));
+        let source = find_indexed_account(&self.0[debtor], currency);
+        let target = find_indexed_account(&self.0[creditor], currency);
         let (Some((source_index, source)), Some((target_index, target))) = (source, target) else {
             return Outcome::UnknownAccount;
         };
@@ -106,12 +107,13 @@ impl Accounts {
 }
 
 /// Visits every account, because a branch on the currency is unpredictable.
-#[inline]
+#[inline(always)]
 fn find_indexed_account(member: &BankAccounts, currency: Currency) -> Option<(usize, Account)> {
-    let accounts = member.accounts.iter().enumerate();
-    let number =
-        accounts.map(|(index, account)| (index + 1) * usize::from(account.currency == currency)).max()?;
-    number.checked_sub(1).map(|index| (index, member.accounts[index]))
+    let mut found_index = usize::MAX;
+    for (index, account) in member.accounts.iter().enumerate() {
+        found_index = std::hint::select_unpredictable(account.currency == currency, index, found_index);
+    }
+    member.accounts.get(found_index).map(|account| (found_index, *account))
 }
 
 fn is_within_limit(account: Account, change: i64) -> bool {

@@ -89,10 +89,6 @@ pub struct Settings {
     /// hold up a block. With three simulated hosts that pause, p99 is 83 instead of 81 to 106 ms, for more packets. It is off until
     /// runs on separate machines confirm the gain, and suits hosts with idle cores. See journal/stalling-owners.md.
     pub lane_broadcast: bool,
-    /// Send windows ramp despite jitter from the start, not only once the ledger's rate has shown fast links. On
-    /// simulated busy hosts, a sudden high load then has a p99 of about 400 instead of 880 ms. It is off because windows
-    /// overshoot on 100 Mbit/s or less. Turn it on from 1 Gbit/s. See journal/windows-follow-load.md.
-    pub fast_links: bool,
     /// Without lanes, the number of relays through which a leader sends, or 0. `None` follows the voter count.
     /// Only the simulator changes it.
     #[serde(skip)]
@@ -125,7 +121,6 @@ impl Default for Settings {
             block_interval_us: None,
             prompt_commit: false,
             lane_broadcast: false,
-            fast_links: false,
             relay_count: None,
             hub_count: None,
             target_block_bytes: 2 << 20,

@@ -336,6 +336,7 @@ impl<S: Store> Replica<S> {
             Message::ChildCut(child_cut) => return self.handle_child_cut(sender, child_cut),
             Message::Overlay(message) => return Ok(self.handle_overlay_message(sender, message)),
             Message::Status(status) => self.handle_status(sender, status),
+            Message::LinkProbe(probe) => self.handle_link_probe(sender, probe),
             Message::LaneData(data) => self.handle_lane_data(sender, data),
             Message::LaneReference(reference) => self.handle_lane_reference(sender, reference),
             Message::ChunkRequest(request) => self.handle_chunk_request(sender, request),

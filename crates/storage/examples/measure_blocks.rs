@@ -130,7 +130,8 @@ fn measure_blocks(arguments: &Arguments) -> Result<()> {
             (Execution::new(&ledger), BranchIndex::new(records.map(Arc::as_ref).collect(), &store));
         execution.screen_batches(payload.items.iter().filter_map(Item::as_batch), &table);
         execution.advance_time(TEST_TIME_MS + index as u64);
-        for item in &payload.items {
+        for (item_index, item) in payload.items.iter().enumerate() {
+            BatchPart::Content.prefetch_after(item_index, |index| payload.items.get(index)?.as_batch());
             ensure!(execution.apply_item(item, &table)?.is_ok(), "a new batch is refused");
         }
         let executed = execution.finish();

@@ -31,6 +31,8 @@ pub(crate) struct LoadLimits {
     pub allowance_bytes: u64,
     /// The rate is beyond what the slowest supported links carry.
     pub are_links_fast: bool,
+    /// The send window of a small lane that has been idle, if that is above the usual one.
+    pub idle_window_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,6 +51,11 @@ impl LoadMeter {
         self.peak_bytes = fade(self.peak_bytes, MEMORY_US).max(self.recent_bytes);
     }
 
+    /// Returns a meter whose peak rate is at least `bytes_per_us`.
+    pub fn with_min_rate(self, bytes_per_us: u64) -> Self {
+        Self { peak_bytes: self.peak_bytes.max(bytes_per_us * AVERAGING_US), ..self }
+    }
+
     /// Returns what the ledger orders in `duration_us` at its recent peak rate.
     fn compute_bytes(&self, duration_us: u64) -> u64 {
         self.peak_bytes * duration_us / AVERAGING_US
@@ -63,6 +70,7 @@ impl LoadMeter {
             origin_bytes: self.compute_bytes(ORIGIN_US).saturating_sub(SLOW_ORIGIN_BYTES),
             allowance_bytes: compute_lane_bytes(ALLOWANCE_US),
             are_links_fast: self.compute_bytes(ORIGIN_US) > SLOW_ORIGIN_BYTES,
+            idle_window_bytes: 0,
         }
     }
 }

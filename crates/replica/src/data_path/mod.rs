@@ -10,6 +10,7 @@ pub(crate) mod fair_queue;
 pub(crate) mod inline_work;
 pub(crate) mod lanes;
 pub(crate) mod leader_budgets;
+mod link_probe;
 pub(crate) mod load_meter;
 pub(crate) mod omissions;
 pub(crate) mod outbox;
@@ -30,12 +31,12 @@ use meridel_ledger::Ledger;
 use meridel_types::{BankId, Hash, SignedBatch};
 
 use crate::{
-    Acknowledgments, Channel, LaneData, LaneId, LaneRange, LaneStatus, Message, Output, Replica, SizeClass,
-    Status, Store,
+    Acknowledgments, Channel, LaneData, LaneId, LaneRange, LaneStatus, LinkProbe, Message, Output, Replica,
+    SizeClass, Status, Store,
     data_path::{
         carrier::{Carrier, SenderRole},
         lanes::{Cutter, Lanes, Quorums, VerificationResult},
-        load_meter::{LoadLimits, MIN_OPTIMISTIC_BYTES},
+        load_meter::MIN_OPTIMISTIC_BYTES,
         outbox::{NEAR_PENALTY_BYTES, Route},
         packets::Packet,
         pulls::Pulls,
@@ -456,8 +457,7 @@ impl<S: Store> Replica<S> {
         self.packets.detect_stalls(self.compute_spacing_us(), now_us);
         let timing = self.get_timing();
         let limits = self.pacing.compute_limits();
-        let are_links_fast = limits.are_links_fast || self.config.settings.fast_links;
-        self.lanes.set_limits(&LoadLimits { are_links_fast, ..limits });
+        self.lanes.set_limits(&limits);
         self.outbox.set_load_bytes(limits.origin_bytes);
         self.carrier.set_min_allowance_bytes(limits.allowance_bytes);
         self.lanes.update_window(self.choose_block_interval_us(), &timing);
@@ -566,9 +566,45 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// On a local network, windows find their size within milliseconds.
+    fn probe_link(&mut self) {
+        if self.takes_lane_data() && self.peers.is_wide_area() && !self.overlay.has_trees() {
+            let (sent_us, timing) = (self.now.monotonic_us, self.get_timing());
+            if self.has_waiting_work() || self.lanes.has_unordered_batches() || !self.forwarding.is_idle() {
+                self.pacing.get_prober_mut().record_work(&timing);
+            }
+            if let Some((recipients, byte_count)) =
+                self.pacing.get_prober_mut().start_round(&self.epoch.other_voters, sent_us)
+            {
+                let request = LinkProbe::Request { sent_us, padding: vec![0; byte_count as usize] };
+                self.send_message(recipients, Message::LinkProbe(Arc::new(request)));
+            }
+        }
+    }
+
+    pub(crate) fn handle_link_probe(&mut self, sender: BankId, probe: &LinkProbe) {
+        let now_us = self.now.monotonic_us;
+        match *probe {
+            _ if self.find_voter(sender).is_none() => {}
+            LinkProbe::Request { sent_us, .. } => self.send_to(
+                sender,
+                Message::LinkProbe(Arc::new(LinkProbe::Reply { sent_us, received_us: now_us })),
+            ),
+            LinkProbe::Reply { sent_us, received_us } => {
+                let prober = self.pacing.get_prober_mut();
+                let was_fast = prober.is_link_fast();
+                prober.record_reply(sender, sent_us, received_us, now_us);
+                if !was_fast && prober.is_link_fast() {
+                    self.count_event("fast_link_proofs");
+                }
+            }
+        }
+    }
+
     /// Sends the packets that are due, and returns when the next one is.
     pub(crate) fn send_packets(&mut self) -> Option<u64> {
         let (now_us, epoch) = (self.now.monotonic_us, self.epoch.membership.get_epoch());
+        self.probe_link();
         self.schedule_lane_packets();
         let (packets, held_messages) = self.packets.take_due_packets(now_us);
         let (leader, mut voters) = (self.get_acknowledged_leader(), Vec::new());

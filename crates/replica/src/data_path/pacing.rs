@@ -5,6 +5,7 @@ use crate::{
     Settings,
     data_path::{
         lanes::{MIN_CREDIT_BYTES, Quorums},
+        link_probe::{FAST_LINK_BYTES_PER_US, LinkProber},
         load_meter::{LoadLimits, LoadMeter},
         timing::Timing,
         window::Window,
@@ -13,6 +14,8 @@ use crate::{
 
 /// The credit stops growing when a prepare certificate takes this much longer than a round trip.
 const TARGET_QUEUE_US: u64 = 40_000;
+/// On a link that has proven fast, the copies of an idle lane's send window take it at most this long.
+const IDLE_WINDOW_US: u64 = 40_000;
 /// A voter whose own credit is this many times the granted one expects more from the leader.
 const WITHHELD_CREDIT_FACTOR: u64 = 8;
 /// From this round trip on, waiting for each certificate costs more than overlapping blocks does.
@@ -42,6 +45,7 @@ const VOTERS_PER_OVERLAPPING_BLOCK: u64 = 400;
 pub(crate) struct Pacing {
     quorums: Quorums,
     load: LoadMeter,
+    prober: LinkProber,
     has_lanes: bool,
     credit: Window,
     block_rate: Window,
@@ -64,6 +68,7 @@ impl Pacing {
         Self {
             quorums,
             load: LoadMeter::default(),
+            prober: LinkProber::default(),
             has_lanes,
             granted_bytes: credit.get_size(),
             credit,
@@ -98,7 +103,15 @@ impl Pacing {
     }
 
     pub fn compute_limits(&self) -> LoadLimits {
-        self.load.compute_limits(self.quorums)
+        let bytes_per_us = if self.prober.is_link_fast() { FAST_LINK_BYTES_PER_US } else { 0 };
+        LoadLimits {
+            idle_window_bytes: bytes_per_us * IDLE_WINDOW_US / self.quorums.count_owners() as u64,
+            ..self.load.with_min_rate(bytes_per_us).compute_limits(self.quorums)
+        }
+    }
+
+    pub fn get_prober_mut(&mut self) -> &mut LinkProber {
+        &mut self.prober
     }
 
     pub fn get_granted_bytes(&self) -> u64 {
@@ -130,6 +143,7 @@ impl Pacing {
     pub fn record_prepared_block(&mut self, wait_us: u64, byte_count: usize, timing: &Timing) {
         self.smoothed_link_queue_us =
             (15 * self.smoothed_link_queue_us + timing.inbound_queue_us + timing.outbound_queue_us) / 16;
+        self.prober.record_work(timing);
         self.load.record_block(byte_count as u64, timing.now_us);
         self.credit.set_max(self.compute_limits().max_credit_bytes);
         (self.last_prepare_us, self.last_block_bytes) = (wait_us, byte_count);

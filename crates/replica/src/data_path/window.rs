@@ -86,6 +86,14 @@ impl Window {
         self.is_jitter_tolerated = is_tolerated;
     }
 
+    /// Sets the size that the window has while it limits nothing. A higher one takes effect at once.
+    pub fn set_initial(&mut self, initial: u64) {
+        let initial = initial.min(self.max);
+        if initial > std::mem::replace(&mut self.initial, initial) {
+            self.size = self.size.max(initial);
+        }
+    }
+
     pub fn set_max(&mut self, max: u64) {
         self.max = max.max(self.initial);
         self.size = self.size.min(self.max);

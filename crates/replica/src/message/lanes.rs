@@ -137,6 +137,13 @@ pub struct Status {
     pub lanes: Option<[LaneStatus; 2]>,
 }
 
+/// Measures the sender's uplink. The times are those of monotonic clocks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LinkProbe {
+    Request { sent_us: u64, padding: Vec<u8> },
+    Reply { sent_us: u64, received_us: u64 },
+}
+
 /// Asks for the batches of `ranges` of a block or, without any, for the whole block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PullRequest {

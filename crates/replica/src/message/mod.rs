@@ -387,6 +387,7 @@ pub enum Message {
     Chunks(Arc<Chunks>),
     ChildCut(Arc<ChildCut>),
     Overlay(Box<OverlayMessage>),
+    LinkProbe(Arc<LinkProbe>),
 }
 
 impl From<StagingMessage> for Message {

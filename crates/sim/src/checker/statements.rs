@@ -155,6 +155,7 @@ impl Checker {
             | Message::LeaderStatement(_)
             | Message::RepairRequest(_)
             | Message::RepairResponse { .. }
+            | Message::LinkProbe(_)
             | Message::HealthReport { .. } => {}
         }
     }
@@ -289,6 +290,7 @@ impl Checker {
             | Message::LeaderStatement(_)
             | Message::RepairRequest(_)
             | Message::RepairResponse { .. }
+            | Message::LinkProbe(_)
             | Message::HealthReport { .. } => {}
         }
         Ok(None)

@@ -139,6 +139,8 @@ pub(crate) struct Lanes {
     /// The hubs and `leaders`, ascending.
     small_holders: Vec<usize>,
     max_credit_bytes: u64,
+    /// A lane has one verification job at a time, so this and the job's round trip bound its rate.
+    max_job_bytes: usize,
     /// Those of the hubs and of this node. Empty if the epoch has no lanes, or this node is no voter in it.
     lanes: LaneSet,
     /// The restarted lanes that had unused bytes, and those of former hubs, each with the time of its replacement.
@@ -175,6 +177,7 @@ impl Lanes {
             leaders: [None; 2],
             small_holders: Vec::new(),
             max_credit_bytes: quorums.compute_max_credit_bytes(0),
+            max_job_bytes: 4 * TARGET_JOB_BYTES,
             lanes: LaneSet::default(),
             replaced: BTreeMap::new(),
             own_index: own_index.unwrap_or(0),
@@ -233,6 +236,7 @@ impl Lanes {
 
     pub fn set_limits(&mut self, limits: &LoadLimits) {
         self.max_credit_bytes = limits.max_credit_bytes;
+        self.max_job_bytes = (4 * TARGET_JOB_BYTES).max(limits.optimistic_bytes as usize);
         self.senders.iter_mut().for_each(|sender| sender.set_limits(limits));
     }
 
@@ -308,8 +312,7 @@ impl Lanes {
     pub fn take_jobs(&mut self, ledger: &Ledger) -> Vec<VerificationJob> {
         let (mut jobs, mut byte_count) = (Vec::<VerificationJob>::new(), TARGET_JOB_BYTES);
         for (id, lane) in self.lanes.iter_mut() {
-            let Some(bytes) = lane.take_unverified(4 * TARGET_JOB_BYTES, get_max_batch_bytes(id.class))
-            else {
+            let Some(bytes) = lane.take_unverified(self.max_job_bytes, get_max_batch_bytes(id.class)) else {
                 continue;
             };
             if byte_count + bytes.len() > TARGET_JOB_BYTES {

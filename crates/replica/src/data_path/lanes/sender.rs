@@ -75,6 +75,8 @@ pub(super) struct Sender {
     cursors: Vec<Cursor>,
     own_index: usize,
     window: Window,
+    /// The first size of `window`, unless the link has proven fast.
+    initial_bytes: u64,
     /// How much longer than another lane this one may be before its owner hands off.
     preference: Window,
     /// A quorum has received the lane up to here.
@@ -101,6 +103,7 @@ impl Sender {
             max_direct_bytes: MAX_DIRECT_BATCH_BYTES,
             cursors: vec![Cursor::default(); quorums.voter_count],
             own_index,
+            initial_bytes,
             window: Window::new(min_bytes, initial_bytes, quorums.compute_max_credit_bytes(0))
                 .with_ramp(class == SizeClass::Small),
             preference: Window::new(MIN_WINDOW_BYTES, MIN_WINDOW_BYTES, quorums.compute_max_credit_bytes(0))
@@ -149,6 +152,9 @@ impl Sender {
 
     pub fn set_limits(&mut self, limits: &LoadLimits) {
         self.window.set_max(limits.max_credit_bytes);
+        if self.class == SizeClass::Small {
+            self.window.set_initial(self.initial_bytes.max(limits.idle_window_bytes));
+        }
         self.window.set_jitter_tolerance(limits.are_links_fast);
         self.preference.set_max(limits.max_credit_bytes);
     }
