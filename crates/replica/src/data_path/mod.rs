@@ -111,7 +111,7 @@ impl<S: Store> Replica<S> {
             .set_owners((0..quorums.voter_count).map(|voter| self.epoch.get_bank(voter as _)).collect());
         self.pacing.enter_epoch(quorums, has_lanes);
         self.inline_work.set_voter_count(quorums.voter_count);
-        self.inline_work.set_lanes(has_lanes);
+        self.inline_work.set_large(!has_lanes || self.overlay.has_trees());
         self.carrier.set_voter_count(quorums.count_owners());
         self.connect_hubs();
         let is_lost = |carrier| voter_map.is_none() || self.epoch.membership.find_index(carrier).is_none();

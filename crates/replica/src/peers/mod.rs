@@ -194,8 +194,9 @@ impl<S: Store> Replica<S> {
         self.peers.site =
             lowest_near.filter(|_| self.peers.is_wide_area()).map(|bank| self.config.bank.min(*bank));
         let round_ms = self.config.settings.ping_interval_ms.saturating_mul(voters.len() as u64);
-        // Only lanes measure the queues between pings.
-        let is_median_slow = round_ms > MAX_ROUND_MS && !self.has_lanes();
+        // Only the owners of lanes measure the queues between pings.
+        let is_median_slow =
+            round_ms > MAX_ROUND_MS && (!self.has_lanes() || self.overlay.get_parent().is_some());
         if has_jumped && is_median_slow && self.find_voter(sender).is_some() {
             self.send_ping(sender);
             (0..PINGS_PER_JUMP).for_each(|_| self.ping_in_turn(true));

@@ -1,5 +1,6 @@
 //! Thirteen voters with four hubs. Node `i` hangs below node `i % 4`.
 
+mod lanes;
 mod repairs;
 
 use std::sync::Arc;
