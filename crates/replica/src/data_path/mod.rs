@@ -86,6 +86,7 @@ impl<S: Store> Replica<S> {
 
     /// Runs at a start, in each new epoch, and when the data path changes. Origins place again what restarted lanes lose.
     pub(crate) fn restart_data_path(&mut self) {
+        let was_hub = self.owns_lanes();
         self.rebuild_overlay();
         let (table, has_lanes) = (self.overlay.get_table().clone(), self.has_lanes());
         let quorums = Quorums { hub_count: table.count_hubs(), ..Quorums::from(&*self.epoch.membership) };
@@ -113,7 +114,7 @@ impl<S: Store> Replica<S> {
         self.inline_work.set_voter_count(quorums.voter_count);
         self.inline_work.set_large(!has_lanes || self.overlay.has_trees());
         self.carrier.set_voter_count(quorums.count_owners());
-        self.connect_hubs();
+        self.connect_hubs(was_hub);
         let is_lost = |carrier| voter_map.is_none() || self.epoch.membership.find_index(carrier).is_none();
         self.packets.drop_handoffs(is_lost);
         self.packets.expedite_packets();
@@ -121,18 +122,21 @@ impl<S: Store> Replica<S> {
     }
 
     /// Runs after the lanes have got a new table. Origins place again what a former hub has carried.
-    pub(crate) fn connect_hubs(&mut self) {
+    pub(crate) fn connect_hubs(&mut self, was_hub: bool) {
+        let is_demoted = was_hub && !self.owns_lanes();
         let (table, membership) = (self.overlay.get_table(), &self.epoch.membership);
         let quorums = Quorums { hub_count: table.count_hubs(), ..Quorums::from(&**membership) };
         self.cutter.set_lanes(&self.lanes);
         self.outbox.enter_epoch(self.owns_lanes(), quorums.count_faulty_owners());
         self.packets.set_voters(self.overlay.get_other_hubs(&self.epoch.other_voters), self.config.bank);
         if table.has_trees() {
-            let is_lost =
-                |carrier| membership.find_index(carrier).is_some_and(|voter| !table.is_hub(voter.into()));
+            let is_lost = |carrier| match carrier == self.config.bank {
+                true => is_demoted,
+                false => membership.find_index(carrier).is_some_and(|voter| !table.is_hub(voter.into())),
+            };
             self.packets.drop_handoffs(is_lost);
             self.outbox.repeat_placements(is_lost, self.now.monotonic_us);
-            if !self.owns_lanes() {
+            if is_demoted {
                 self.carrier = Carrier::default();
             }
             self.carrier.set_voter_count(quorums.count_owners());
@@ -237,6 +241,12 @@ impl<S: Store> Replica<S> {
     pub(crate) fn handle_lane_data(&mut self, sender: BankId, data: &LaneData) {
         self.schedule_spaced_packet(sender);
         let Some(owner) = self.find_voter(sender) else { return };
+        if data.class == SizeClass::Large
+            && self.takes_lane_data()
+            && self.lanes.try_add_leaf(owner, self.now.monotonic_us)
+        {
+            self.cutter.set_lanes(&self.lanes);
+        }
         let had_unused_batch = self.lanes.has_unused_batch(LaneId::new(owner, data.class));
         let (new_bytes, mut dropped_bytes) = match self.takes_lane_data() {
             true => self.lanes.receive_data(owner, data, self.now.monotonic_us),
@@ -359,7 +369,7 @@ impl<S: Store> Replica<S> {
         let mut routes = Vec::with_capacity(self.get_other_hubs().len() + 1);
         // With trees a hub's uplink also feeds its children, so a busy hub spreads its batches like a leaf.
         let is_spread = self.overlay.has_trees() && class == SizeClass::Small;
-        if self.owns_lanes() {
+        if self.owns_lanes() || (class == SizeClass::Large && self.lanes.is_active()) {
             let (grant_bytes, is_saturated) =
                 (self.compute_grant_bytes(own_bank, class), self.is_lane_saturated(class));
             // A lane with capacity takes a batch before the next is placed.

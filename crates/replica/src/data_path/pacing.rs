@@ -32,6 +32,7 @@ const MAX_BLOCK_RATE: u64 = 20_000;
 const TREE_INTERVAL_PERCENT: u64 = 66;
 /// Hubs whose packets wait in queues need longer, because their packets cost the same for any block.
 const TREE_QUEUE_FACTOR: u64 = 2;
+const TREE_INTERVALS_PER_TARGET: u64 = 2;
 const MAX_TREE_INTERVAL_FACTOR: u64 = 4;
 const MIN_TREE_INTERVAL_LIMIT_US: u64 = 60_000;
 const WIDE_AREA_DEPTH: u64 = 12;
@@ -157,7 +158,12 @@ impl Pacing {
         if self.has_lanes {
             self.credit.mark_limiting();
             let queue_us = wait_us.saturating_sub(timing.round_trip_us);
-            self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US);
+            // With trees a block's work at each level is no queue, and a longer interval shows that it has grown.
+            let work_us = self
+                .quorums
+                .hub_count
+                .map_or(0, |_| TREE_INTERVALS_PER_TARGET * self.choose_tree_interval_us(timing));
+            self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US + work_us);
             let is_efficient =
                 self.smoothed_block_bytes >= EFFICIENT_BYTES_PER_VOTER * self.get_voter_count();
             let link_queue_us = match (is_efficient, self.is_congested) {
@@ -175,16 +181,20 @@ impl Pacing {
         self.quorums.compute_min_interval_us()
     }
 
+    /// A hub's work for each block does not fall with the load, and shows in the prepare time.
+    fn choose_tree_interval_us(&self, timing: &Timing) -> u64 {
+        let min_us = self.compute_min_interval_us();
+        let work_us = self.smoothed_prepare_us.saturating_sub(timing.round_trip_us);
+        let queue_us = self.smoothed_link_queue_us.saturating_sub(TARGET_LINK_QUEUE_US);
+        let interval_us = min_us.max(work_us * TREE_INTERVAL_PERCENT / 100) + TREE_QUEUE_FACTOR * queue_us;
+        interval_us.min(MIN_TREE_INTERVAL_LIMIT_US.max(MAX_TREE_INTERVAL_FACTOR * min_us))
+    }
+
     /// Returns the least time between two blocks.
     pub fn choose_interval_us(&self, settings: &Settings, timing: &Timing) -> u64 {
         let mut interval_us = self.compute_min_interval_us();
         if self.quorums.hub_count.is_some() {
-            // A hub's work for each block does not fall with the load, and shows in the prepare time.
-            let work_us = self.smoothed_prepare_us.saturating_sub(timing.round_trip_us);
-            let max_us = MIN_TREE_INTERVAL_LIMIT_US.max(MAX_TREE_INTERVAL_FACTOR * interval_us);
-            let queue_us = self.smoothed_link_queue_us.saturating_sub(TARGET_LINK_QUEUE_US);
-            interval_us = max_us
-                .min(interval_us.max(work_us * TREE_INTERVAL_PERCENT / 100) + TREE_QUEUE_FACTOR * queue_us);
+            interval_us = self.choose_tree_interval_us(timing);
         } else if self.has_lanes && timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US {
             // Bursts lengthen the prepare time, so only a queue on the link may lengthen the interval much.
             let max_us = timing.inbound_queue_us.max(timing.round_trip_us / 2);

@@ -38,7 +38,7 @@ impl<S: Store> Replica<S> {
             self.reset_collector();
         }
         self.lanes.set_table(self.overlay.get_table().clone(), self.now.monotonic_us);
-        self.connect_hubs();
+        self.connect_hubs(previous.get_parent().is_none());
         self.due.deferred_retry = true;
     }
 

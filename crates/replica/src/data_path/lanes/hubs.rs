@@ -1,4 +1,6 @@
-//! With trees, only the hubs and the leader hold small lanes. Large lanes reach every voter.
+//! With trees, only the hubs own small lanes, and only they and the leader hold them. Large lanes reach every voter.
+//!
+//! A leaf owns a large lane too, because a handoff on a slow link would be repeated before it has arrived.
 
 use std::collections::BTreeMap;
 
@@ -7,26 +9,75 @@ use meridel_types::Hash;
 use super::{Lane, LaneSet, Lanes, RETENTION_US, sender::Role};
 use crate::{LaneId, MAX_DIRECT_BATCH_BYTES, MAX_SMALL_BATCH_BYTES, SizeClass, overlay::table::OverlayTable};
 
+/// Bounds the memory and the work for each poll. A further leaf's batch is late, and goes to a hub.
+const MAX_LEAF_OWNER_COUNT: usize = 32;
+
+fn is_busy(lane: &Lane) -> bool {
+    lane.get_resolved_end() < lane.get_received_end() || lane.references.has_references()
+}
+
 impl Lanes {
-    /// Keeps the lanes of the voters that remain hubs. If this node is no hub any more, it drops its own batches.
+    /// Keeps the small lanes of the voters that remain hubs. If this node is no hub any more, it drops its own batches.
     pub fn set_table(&mut self, table: OverlayTable, now_us: u64) {
+        let was_hub = self.table.is_hub(self.own_index);
         (self.quorums.hub_count, self.table) = (table.count_hubs(), table);
         if self.is_active() {
-            let lanes = std::mem::take(&mut self.lanes).into_lanes().collect();
+            let lanes = self.take_lanes(self.count_leaf_owners(|_| true) > MAX_LEAF_OWNER_COUNT);
             self.arrange_lanes(lanes, now_us);
-            if !self.table.is_hub(self.own_index) && self.has_own_work() {
-                SizeClass::ALL.into_iter().for_each(|class| self.restart_own_lane(class));
-            }
+            self.restart_if_demoted(was_hub);
             self.assign_roles();
         }
     }
 
-    /// Takes the lanes of the hubs and of this node from `lanes`, or builds them. The others serve the open cuts.
+    pub(super) fn restart_if_demoted(&mut self, was_hub: bool) {
+        if was_hub && !self.table.is_hub(self.own_index) {
+            SizeClass::ALL.into_iter().for_each(|class| self.restart_own_lane(class));
+        }
+    }
+
+    /// Returns true if the large lane of the leaf `owner` has been added. It may replace idle ones.
+    pub fn try_add_leaf(&mut self, owner: usize, now_us: u64) -> bool {
+        let id = LaneId::new(owner, SizeClass::Large);
+        if !self.is_active()
+            || self.lanes.get(id).is_some()
+            || self.count_leaf_owners(is_busy) >= MAX_LEAF_OWNER_COUNT
+        {
+            return false;
+        }
+        let mut lanes = self.take_lanes(self.count_leaf_owners(|_| true) >= MAX_LEAF_OWNER_COUNT);
+        lanes.insert(id, self.build_lane(0, Hash::ZERO));
+        self.arrange_lanes(lanes, now_us);
+        true
+    }
+
+    fn is_other_leaf_lane(&self, id: LaneId) -> bool {
+        id.class == SizeClass::Large
+            && !self.table.is_hub(id.owner.into())
+            && usize::from(id.owner) != self.own_index
+    }
+
+    fn count_leaf_owners(&self, is_counted: fn(&Lane) -> bool) -> usize {
+        self.lanes.iter().filter(|(id, lane)| self.is_other_leaf_lane(*id) && is_counted(lane)).count()
+    }
+
+    fn take_lanes(&mut self, drops_idle_leaves: bool) -> BTreeMap<LaneId, Lane> {
+        let lanes = std::mem::take(&mut self.lanes).into_lanes();
+        lanes
+            .filter(|(id, lane)| !drops_idle_leaves || !self.is_other_leaf_lane(*id) || is_busy(lane))
+            .collect()
+    }
+
+    /// Keeps the large `lanes`, and the small ones of the hubs and of this node. The others serve the open cuts.
     pub(super) fn arrange_lanes(&mut self, mut lanes: BTreeMap<LaneId, Lane>, now_us: u64) {
         let Self { table, own_index, generation, .. } = self;
-        let is_owner = |voter| table.is_hub(voter) || voter == *own_index;
+        let is_hub_or_own = |voter| table.is_hub(voter) || voter == *own_index;
+        let is_kept =
+            |id: &LaneId, _: &mut Lane| id.class == SizeClass::Large || is_hub_or_own(id.owner.into());
+        let mut kept = BTreeMap::from_iter(lanes.extract_if(.., is_kept));
+        let owners = Vec::from_iter(kept.keys().map(|id| usize::from(id.owner)));
+        let is_owner = |voter| is_hub_or_own(voter) || owners.binary_search(&voter).is_ok();
         self.lanes = LaneSet::new(self.quorums.voter_count, is_owner, |id| {
-            lanes.remove(&id).unwrap_or_else(|| {
+            kept.remove(&id).unwrap_or_else(|| {
                 *generation = generation.wrapping_add(1);
                 Lane::new(0, Hash::ZERO, *generation)
             })

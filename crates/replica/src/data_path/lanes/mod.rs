@@ -141,7 +141,7 @@ pub(crate) struct Lanes {
     max_credit_bytes: u64,
     /// A lane has one verification job at a time, so this and the job's round trip bound its rate.
     max_job_bytes: usize,
-    /// Those of the hubs and of this node. Empty if the epoch has no lanes, or this node is no voter in it.
+    /// Those of the hubs, of this node, and of leaves with large batches. Empty if this node is no voter.
     lanes: LaneSet,
     /// The restarted lanes that had unused bytes, and those of former hubs, each with the time of its replacement.
     replaced: BTreeMap<LaneId, (Lane, u64)>,
@@ -226,8 +226,10 @@ impl Lanes {
         self.pulled_commits =
             std::mem::take(&mut self.pulled_commits).into_iter().filter_map(translate_commit).collect();
         (self.replaced, self.parking, self.leaders) = Default::default();
+        let was_hub = self.table.is_hub(self.own_index);
         (self.epoch, self.quorums, self.table, self.own_index) = (self.epoch + 1, quorums, table, own_index);
         self.arrange_lanes(lanes, 0);
+        self.restart_if_demoted(was_hub);
     }
 
     pub fn is_active(&self) -> bool {
@@ -280,11 +282,12 @@ impl Lanes {
         self.lanes.iter().any(|(_, lane)| lane.get_ordered_end() < lane.get_verified_end())
     }
 
-    /// Returns the new bytes, and those that the owner has abandoned unused. Only a hub's data is taken.
+    /// Returns the new bytes, and those that the owner has abandoned unused. Only a hub has a small lane.
     pub fn receive_data(&mut self, owner: usize, data: &LaneData, now_us: u64) -> (usize, u64) {
         let (id, mut abandoned_bytes) = (LaneId::new(owner, data.class), 0);
         let max_bytes = 2 * self.compute_max_unresolved_bytes(data.class);
-        let Some(lane) = self.lanes.get_mut(id).filter(|_| data.start < MAX_POSITION) else {
+        let is_owner = data.class == SizeClass::Large || self.table.is_hub(owner);
+        let Some(lane) = self.lanes.get_mut(id).filter(|_| is_owner && data.start < MAX_POSITION) else {
             return (0, 0);
         };
         if let Some(prefix_hash) = data.prefix_hash.filter(|hash| lane.find_hash(data.start) != Some(*hash)) {

@@ -42,6 +42,10 @@ impl Reference {
 }
 
 impl References {
+    pub fn has_references(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     pub fn record_named(&mut self, end: u64) {
         self.0.iter_mut().for_each(|reference| reference.is_named |= reference.get_end() <= end);
     }
