@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use meridel_types::{Genesis, Item, MemberRecord, api::Request};
+use meridel_types::{Genesis, Item, MAX_BANK_WAITING_COUNT, MemberRecord, QueuedTransfer, api::Request};
 
 use crate::metrics::RequestKind;
 
@@ -14,6 +14,8 @@ const SMALL_RESPONSE_BYTES: usize = 4096;
 /// A voter's signature in a certificate, or a member's line in a status.
 const BYTES_PER_MEMBER: usize = 64;
 const BYTES_PER_ACCOUNT: usize = 32;
+/// A full queue. A decoded transfer is its fixed part, and on the heap a batch id, a reference and the terms of a trade.
+const QUEUE_BYTES: usize = MAX_BANK_WAITING_COUNT * (size_of::<QueuedTransfer>() + 360);
 pub(crate) const STORAGE_RESPONSE_BYTES: usize = 1 << 20;
 
 /// Decoding a request, tracking it, and encoding its answer.
@@ -22,6 +24,8 @@ pub(crate) const FRAME_TIME: Duration = Duration::from_micros(10);
 const NANOSECONDS_PER_BYTE: u64 = 10;
 /// A batch's share of a combined signature check.
 const BATCH_TIME: Duration = Duration::from_micros(20);
+/// Copying a full queue.
+const QUEUE_READ_TIME: Duration = Duration::from_micros(100);
 /// Charged before the measured time, so that concurrent queries of one member start one by one.
 const STORAGE_QUERY_TIME: Duration = Duration::from_micros(100);
 /// The signatures of a proof or a motion, or the single checks that one forged batch causes for the
@@ -67,6 +71,7 @@ impl ResponseSizes {
                 small_bytes
                     + usize::from(query.bank.is_some()) * BYTES_PER_ACCOUNT * self.currency_count
                     + usize::from(query.include_members) * self.member_list_bytes.load(Relaxed)
+                    + usize::from(query.include_queue) * QUEUE_BYTES
             }
             _ if RequestKind::from(request).is_storage_query() => STORAGE_RESPONSE_BYTES,
             _ => small_bytes,
@@ -82,6 +87,7 @@ pub(crate) fn estimate_transfer_time(byte_count: usize) -> Duration {
 /// work for many requests together.
 pub(crate) fn estimate_shared_time(request: &Request) -> Duration {
     match request {
+        Request::Read(query) if query.include_queue => QUEUE_READ_TIME,
         Request::Submit(Item::Batch(_)) | Request::Read(_) => BATCH_TIME,
         Request::Submit(_) => SIGNATURE_CHECK_TIME,
         _ if RequestKind::from(request).is_storage_query() => STORAGE_QUERY_TIME,

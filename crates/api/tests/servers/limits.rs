@@ -52,13 +52,23 @@ async fn answer_calls(api: &mut TestApi, duration: Duration, work: Duration, res
 
 #[tokio::test]
 async fn reads_count_with_the_size_of_their_answers() {
+    check_read_limit(ReadQuery { include_members: true, ..ReadQuery::new(Nonce([0; 16]), None) }).await;
+}
+
+#[tokio::test]
+async fn reads_of_a_queue_count_with_the_size_of_a_full_one() {
+    let bank = Some(meridel_types::BankId::from_devnet_index(0));
+    check_read_limit(ReadQuery { include_queue: true, ..ReadQuery::new(Nonce([0; 16]), bank) }).await;
+}
+
+async fn check_read_limit(query: ReadQuery) {
     const MAX_BYTES: usize = 2 << 20;
     let mut api = TestApi::start(|config| config.limits.max_connection_bytes = MAX_BYTES).await;
     let members = vec![api.consortium.genesis.members[0].clone(); 100];
-    let answer_bytes = encode(&members).len();
+    let answer_bytes = if query.include_queue { 512 * 400 } else { encode(&members).len() };
     api.set_members(members);
     let mut stream = api.open_stream().await;
-    let read = Request::Read(ReadQuery { include_members: true, ..ReadQuery::new(Nonce([0; 16]), None) });
+    let read = Request::Read(query);
     stream.send_bytes(&encode_requests(0..1000, &read)).await;
     let mut calls = Vec::new();
     let hold_calls = async {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use meridel_consensus::BlockRef;
 use meridel_ledger::{BatchIndex, BatchRecords, Ledger};
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, Hash, Header, Item, Payload, SignedBatch, StatementKind, Uetr, Verified,
+    BankId, Batch, BatchKey, BatchRecord, Hash, Header, Item, Payload, Priority, SignedBatch, StatementKind,
+    Uetr, Verified,
     testing::{TEST_TIME_MS, TestConsortium},
 };
 
@@ -122,6 +123,10 @@ impl Fixture {
     fn insert_block(&mut self, parent_key: BlockKey, payment: (&str, u8)) -> BlockKey {
         self.slot = Some(ProposalSlot { view: 0, parent_key, has_lanes: true });
         let job = self.start_job(parent_key, self.build_own_purpose(), &[payment]);
+        self.insert_result(parent_key, job)
+    }
+
+    fn insert_result(&mut self, parent_key: BlockKey, job: ExecutionJob) -> BlockKey {
         let AssembledBlock { payload, payload_hash, commitment, executed, .. } =
             self.finish_job(job).unwrap().unwrap();
         let header = Header {
@@ -173,6 +178,25 @@ impl Fixture {
 }
 
 type Event = fn(&mut Fixture);
+
+/// Each failed view can leave a sibling with the same resolution, which no payload accounts for.
+#[test]
+fn a_resolution_counts_against_the_memory_of_the_block_tree() {
+    let mut fixture = Fixture::new();
+    let batch = fixture.consortium.build_batch(0, "waiting", &[(1, 1 << 40); 100]);
+    let batch = Batch { queue: Some(Priority::Normal), expires_at_ms: TEST_TIME_MS, ..batch };
+    let items = vec![Item::Batch(batch.sign(&fixture.consortium.secrets[0].payment_key))];
+    let (mut parent_key, mut byte_counts) = (fixture.child, Vec::new());
+    for (time_ms, items) in [(TEST_TIME_MS, items), (TEST_TIME_MS + 1, Vec::new())] {
+        fixture.slot = Some(ProposalSlot { view: 0, parent_key, has_lanes: true });
+        let input =
+            BlockInput { time_ms, inline: Payload { items, read_markers: Vec::new() }, contents: Vec::new() };
+        let job = fixture.executor.start_job(&fixture.chain, parent_key, fixture.build_own_purpose(), input);
+        parent_key = fixture.insert_result(parent_key, job.unwrap());
+        byte_counts.push(fixture.chain.compute_byte_count());
+    }
+    assert!(byte_counts[1] - byte_counts[0] > 100 * 60, "{byte_counts:?}");
+}
 
 #[test]
 fn a_result_counts_only_if_its_parent_its_table_and_its_purpose_remain() {

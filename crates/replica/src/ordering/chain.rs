@@ -58,9 +58,13 @@ pub(crate) struct BlockLanes {
 }
 
 impl Block {
-    /// Returns the size of the payload and of the skipped batches.
+    /// Returns the size of the payload, the resolution and the skipped batches.
     fn count_held_bytes(&self) -> usize {
-        self.byte_count + self.lanes.as_ref().map_or(0, |lanes| lanes.skipped_bytes)
+        let resolution =
+            self.executed.entries.last().filter(|last| !last.entry.get_resolved_transfers().is_empty());
+        self.byte_count
+            + resolution.map_or(0, |resolution| resolution.encoded.len())
+            + self.lanes.as_ref().map_or(0, |lanes| lanes.skipped_bytes)
     }
 
     pub fn get_held_ranges(&self) -> &[LaneRange] {
