@@ -24,4 +24,4 @@ Between sites a commit vote waits for the next prepare vote's packet. After a vi
 
 ## Always at once
 
-With `prompt_commit`, no commit vote waits for a packet: p50 falls from 73.7-74.8 to 70.9-72.4, and p99 from 81-84 to 79-80. It costs up to one more packet for each block and peer, and [lanes.md](lanes.md) found it slower where packets are costly. It stays off until runs on separate machines confirm it.
+With `prompt_commit`, no commit vote waits for a packet: p50 falls from 73.7-74.8 to 70.9-72.4, and p99 from 81-84 to 79-80. It costs up to one more packet for each block and peer, and [lanes.md](lanes.md) found it slower where packets are costly. [Five sites](where-time-goes.md#question-4) did not confirm it, so it was deleted, with `lane_broadcast`. Commit 759a4c6 has both.

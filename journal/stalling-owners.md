@@ -16,7 +16,7 @@ Figures are simulated, in ms, at peak load on five sites, with four seeds of [ta
 | `lane_broadcast`, with or without the rule on ranges | 81-84; 87-90 | 84-86, and 144 |
 
 A stall is measured against the median time of the voters' last packets, so it needs no message, f liars cannot feign it for another, and a node's own pause marks nobody.
-The first two stalls of a host still delay the ledger. `lane_broadcast` covers those, but sends to all voters every 5 ms instead of once a block. In the prototype that cost 22% more processor time, for a p99 of 89 instead of 101. It stays off until separate machines confirm it.
+The first two stalls of a host still delay the ledger. `lane_broadcast` covers those, but sends to all voters every 5 ms instead of once a block. In the prototype that cost 22% more processor time, for a p99 of 89 instead of 101. [Five sites](where-time-goes.md#question-4) did not confirm it, so it was deleted. Commit 759a4c6 has it.
 
 ## The own lane first
 
@@ -57,8 +57,35 @@ All 42 ran on one seed beside 0.4.0, and those over 1.2 times on up to six more.
 | `lanes-to-leader` | 416-635 | 419-707 |
 | `throttled-lanes` | 331-340 | 298-310 |
 
-**The second row is open.** A flooding leader is never throttled. Its statuses to the victim wait behind the flood, so the victim's lane does not reach it, and the victim sees commits so late that its handoff window falls to 512 bytes.
+**The second row** is [fixed below](#a-leader-that-floods-or-omits-an-owner). A flooding leader is never throttled. Its statuses to the victim wait behind the flood, so the victim's lane does not reach it, and the victim sees commits so late that its handoff window falls to 512 bytes.
 Each such leader lasts until the victim's handover, about 1 s. It was 1,282-2,792 before these changes, with the shuffle. A floor of 32 KiB for the handoff window gave 1,116-2,585, and was not kept for lack of runs on slow links. Serving 4 copies instead of 12 gave 2,738-4,724.
 
 A last run of all strategies, on one seed, had three over 1.2 times: `forged-forward-flood` (4,629 against 1,592), `lane-restarts` (134 against 101) and `lanes-to-leader` (558 against 428).
-Campaign seed 9713 commits 20% of 10 Mbit/s where 25% is required. Its plan failed in 2 of 24 timings, and in none before this file's changes and the detection of silent voters. Which of them causes it is unknown.
+
+## A leader that floods or omits an owner
+
+To its victim, a flooding leader is one that sends nothing: no cut, no vote and no status, so the victim's lane never reaches it. The floods of the other faulty members get them throttled, so the victims also need each other's votes.
+Throttling the leader would only make that permanent. Each change below was added to those above it. `forged-forward-flood`, 4 s, in ms, one run of each seed:
+
+| Change | p99 | Longest wait |
+|---|---|---|
+| None (seed 0) | 3,509 | 5,207 |
+| The victim hands off its batches once the own lane is late while it pulls whole blocks | 2,632 | 2,833 |
+| It requests no handover while other lanes serve it. Each one cost it a catch-up, and brought the next flooding leader. | 703-736 | 2,258-3,863 |
+| The bypass outlasts a view, and also starts after 1.25 timeouts of waiting work | 401-703 | 1,208-3,604 |
+| It grants no handoffs, since victims chose each other's short lanes. Its handoff window stays at 64 KiB. Once it has timed out, pulls no longer delay its catch-up. | 532-1,666 | 675-1,913 |
+| **Catch-up sends only a recent certificate to a voter that holds its block**, not a page of entries | **500-667** | **680-773** |
+
+**Failed.** A bypass whenever the own lane is late hid the delay from the timers: `padding-leader` kept its view in one of six seeds, and the sixth second's p99 was 2.8 to 4.5 times the fault-free one in five.
+
+That strategy also passed `no_kept_strategy_does_lasting_damage` by chance, since at 3 batches/s an owner needs seconds to collect half a timeout of overdue time. A quarter now suffices. Carrying half of that time into the next view gained nothing.
+
+## Distant sites
+
+The margin of the own lane and the optimistic range were bytes that suit a round trip of 30 ms. With 60 ms on every link, the busiest bank handed off at peak load, which added a delay, and in a storm sometimes a view.
+
+| 31 voters, 60 ms, in ms | Fault-free p99; longest wait | Storm with silent liars: longest wait of the other banks |
+|---|---|---|
+| Before | 369; 454 | 563 |
+| The margin grows with the round trip | 342; 359 | 619: a new leader has no acknowledgments yet, so its first block took 16 KiB of that lane |
+| **The optimistic range too** | 289; 290 | 503 |

@@ -14,7 +14,7 @@ in four rounds, which still exceeds that tester's limit of 10 s. On three cores 
 
 **Test.** `a_lasting_delay_leaves_each_lane_of_four_voters_a_window_of_several_packets`, which failed without the fix.
 
-## Open
+## Saturated processors
 
 A model tester of histories saw batches of 48 kB take 19 to 43 s while small ones committed, once, on a machine with a load average of 115 and two of seven voters cut off.
 The simulator shows such waits with BLS and a sixteenth of the processor speed, with or without cut-off voters: each large lane stays at its least window and sends about 12 kB/s.
@@ -22,7 +22,8 @@ With a quarter of the speed or more, the longest wait in about 110 runs with two
 
 **Failed.** Sending the whole least window in one packet left waits of 19 s. A status cannot tell a busy recipient from a queue on the link.
 
-`known_issue_saturated_processors_slow_large_batches_on_idle_links` is expected to fail: 31 of 40 batches lack a receipt. All have one at a quarter of the speed.
+**Fix.** A node measures how late its own ticks are, and takes its peers to be as busy. The send windows subtract four times that from the delay. With idle processors it is 0, so slow links are unchanged.
+In `saturated_processors_do_not_slow_large_batches_on_idle_links`, 31 of 40 batches lacked a receipt before, and none does now. An idle owner among saturated peers still takes their delay for a queue.
 
 Another model tester saw a stall of 49 s with two voters cut off, after a third had sent extreme values. That was [another fault](former-liar.md).
 A third repeated both on real processes, the first with pauses of 120 ms and a backlog.

@@ -1,10 +1,11 @@
-# An awaited predecessor exceeds the limit on open batches
+# An awaited predecessor exceeded the limit on open batches
 
 **Found by** a model reviewer of the documents. Those of 0.3.0 let one batch exceed a limit on bytes.
 
-**Cause.** Since the fix for [chained payments](chained-payments.md), a full outbox admits the batch for which all the others wait. The last of those may already have exceeded the limit. So the excess is at most two batches for each debtor and size.
+**Cause.** Since the fix for [chained payments](chained-payments.md), a full outbox admitted the batch for which all the others waited. The last of those could already have exceeded the limit.
 
-**Not fixed.** Refusing the predecessor stops the chain until its successors time out. Keeping successors strictly within the limit would refuse every chained batch over 1 MiB at another bank's node, and evicting one ends the rest of its chain.
-None of these was tried, since each gives up progress for a bounded amount of memory.
+**Fix.** A batch that lacks its predecessor must stay below the limit, so the predecessor needs no exception.
 
-**Test.** `known_issue_an_awaited_predecessor_exceeds_a_byte_limit`.
+**Cost.** Another bank's node refuses a chained batch over 1 MiB as `overloaded` until its predecessor has committed. The own node takes 6 MiB.
+
+**Test.** `waiting_successors_leave_room_for_their_predecessor_within_the_byte_limit`.

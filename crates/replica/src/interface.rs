@@ -81,14 +81,6 @@ pub struct Settings {
     pub window: Option<u64>,
     /// The least time between two blocks. `None` follows the round trip.
     pub block_interval_us: Option<u64>,
-    /// With lanes between sites, a commit vote leaves at once instead of with the next prepare vote. That gains 3 ms
-    /// in the simulator, for up to twice the packets. It is off until runs on separate machines confirm the gain, and
-    /// suits hosts with idle cores. See journal/commit-votes.md.
-    pub prompt_commit: bool,
-    /// With lanes between sites, all voters get lane data together with the leader, so that a pause of its owner cannot
-    /// hold up a block. With three simulated hosts that pause, p99 is 83 instead of 81 to 106 ms, for more packets. It is off until
-    /// runs on separate machines confirm the gain, and suits hosts with idle cores. See journal/stalling-owners.md.
-    pub lane_broadcast: bool,
     /// Without lanes, the number of relays through which a leader sends, or 0. `None` follows the voter count.
     /// Only the simulator changes it.
     #[serde(skip)]
@@ -119,8 +111,6 @@ impl Default for Settings {
             vote_routing: None,
             window: None,
             block_interval_us: None,
-            prompt_commit: false,
-            lane_broadcast: false,
             relay_count: None,
             hub_count: None,
             target_block_bytes: 2 << 20,

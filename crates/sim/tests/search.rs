@@ -379,8 +379,7 @@ fn voters_pull_withheld_ranges_and_keep_their_leader_at_peak_load() {
 
 /// See journal/stalling-owners.md.
 #[test]
-#[should_panic(expected = "the flood delays a batch")]
-fn known_issue_flooding_leaders_delay_one_bank_for_seconds() {
+fn flooding_leaders_delay_no_bank_for_two_seconds() {
     let strategy = Strategy::read(&Path::new(STRATEGY_DIRECTORY).join("forged-forward-flood.json")).unwrap();
     let measure_wait_us = |seed| {
         let options = LoadOptions { duration_s: 4, drain_s: 3, seed, ..LoadOptions::default() };

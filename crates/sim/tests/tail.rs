@@ -66,3 +66,12 @@ fn a_leader_that_answers_pings_and_proposes_nothing_is_reported() {
         assert!(report.view_change_count == 1 && report.others.max_us < 385_000, "seed {seed}: {report}");
     }
 }
+
+/// A handoff, or a wait for acknowledgments, adds 60 ms or more. A burst beyond the send window still causes some.
+#[test]
+fn the_busiest_bank_takes_four_delays_between_distant_sites() {
+    let mut options = TailOptions { delay_ms: 60, warmup_s: 2, ..build_options(TailFault::None, 0) };
+    (options.load.site_count, options.load.batches_per_s) = (11, 1_500);
+    let report = run_fault(&options);
+    assert!(report.before.p99_us.min(report.others.p99_us) < 310_000, "{report}");
+}

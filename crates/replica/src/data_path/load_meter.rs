@@ -17,6 +17,8 @@ const ORIGIN_US: u64 = 200_000;
 const ALLOWANCE_US: u64 = 150_000;
 /// Up to this rate, of about 20 Mbit/s, a few full origins would queue for seconds, so the handoff window alone decides.
 const SLOW_ORIGIN_BYTES: u64 = 512 << 10;
+const USUAL_ROUND_TRIP_US: u64 = 40_000;
+const MAX_EXCESS_ROUND_TRIP_US: u64 = 120_000;
 pub(crate) const MIN_OPTIMISTIC_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +35,12 @@ pub(crate) struct LoadLimits {
     pub are_links_fast: bool,
     /// The send window of a small lane that has been idle, if that is above the usual one.
     pub idle_window_bytes: u64,
+}
+
+/// Returns what a busy lane has in flight beyond what it would at `USUAL_ROUND_TRIP_US`, at the same rate.
+pub(crate) fn compute_distance_bytes(round_trip_us: u64) -> u64 {
+    2 * MIN_OPTIMISTIC_BYTES * round_trip_us.saturating_sub(USUAL_ROUND_TRIP_US).min(MAX_EXCESS_ROUND_TRIP_US)
+        / USUAL_ROUND_TRIP_US
 }
 
 #[derive(Clone, Copy, Debug, Default)]

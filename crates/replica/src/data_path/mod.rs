@@ -36,7 +36,7 @@ use crate::{
     data_path::{
         carrier::{Carrier, SenderRole},
         lanes::{Cutter, Lanes, Quorums, VerificationResult},
-        load_meter::MIN_OPTIMISTIC_BYTES,
+        load_meter::{MIN_OPTIMISTIC_BYTES, compute_distance_bytes},
         outbox::{NEAR_PENALTY_BYTES, Route},
         packets::Packet,
         pulls::Pulls,
@@ -51,8 +51,6 @@ const MAX_INLINE_JOB_BYTES: usize = 6 << 10;
 const SPACING_PERCENT: u64 = 150;
 /// The copy for a distant leader is on the critical path. The others have the cut's hop to spare.
 const LEADER_SPACING_US: u64 = 2_000;
-/// With `lane_broadcast`, each copy for the leader costs a packet to every voter.
-const BROADCAST_SPACING_US: u64 = 5_000;
 /// On a local network every delay is on the critical path. Only the leader gets lane data before the cut.
 const LOCAL_LEADER_PACKETS_PER_BLOCK: u64 = 4;
 const NEAR_HANDOFF_SPACING_US: u64 = 4_000;
@@ -76,6 +74,7 @@ impl<S: Store> Replica<S> {
             round_trip_us: self.peers.quorum_distance_us,
             inbound_queue_us,
             outbound_queue_us,
+            turn_delay_us: self.packets.get_turn_delay_us(),
             timeout_us: self.compute_base_timeout_us(),
         }
     }
@@ -383,7 +382,10 @@ impl<S: Store> Replica<S> {
         let penalty_bytes = match (self.peers.is_wide_area(), class) {
             _ if is_spread => 0,
             (false, _) => LOCAL_PENALTY_BYTES,
-            (true, SizeClass::Small) => self.lanes.get_preferred_bytes().min(limits.origin_bytes),
+            (true, SizeClass::Small) => {
+                let distance_bytes = compute_distance_bytes(timing.round_trip_us);
+                self.lanes.get_preferred_bytes().min(limits.origin_bytes + distance_bytes)
+            }
             (true, SizeClass::Large) => 0,
         };
         // Lanes grow with the load, and so does the difference in bytes that outweighs a hop between sites.
@@ -502,21 +504,12 @@ impl<S: Store> Replica<S> {
         let (spacing_us, leader) = (self.compute_spacing_us(), self.get_acknowledged_leader());
         let is_local = !self.peers.is_wide_area();
         let local_spacing_us = self.choose_block_interval_us() / LOCAL_LEADER_PACKETS_PER_BLOCK;
-        let is_broadcast = self.config.settings.lane_broadcast
-            && !is_local
-            && leader != self.config.bank
-            && !self.peers.is_near(leader);
-        let broadcast_us = self.packets.get_sent_us(leader) + BROADCAST_SPACING_US;
         if self.overlay.has_trees() {
             let leaders = [self.view.leader, leader].map(|bank| self.find_voter(bank));
             self.lanes.set_leaders(leaders, self.now.monotonic_us);
         }
         for voter in self.lanes.list_waiting_voters() {
             let bank = self.epoch.get_bank(voter as _);
-            if is_broadcast {
-                self.packets.schedule_packet(bank, broadcast_us);
-                continue;
-            }
             let spacing_us = match bank == leader {
                 // A hub's packets already fill its tunnel, and the leader's most of all.
                 _ if self.overlay.has_trees() => spacing_us,
@@ -549,7 +542,9 @@ impl<S: Store> Replica<S> {
         self.takes_lane_data().then(|| {
             SizeClass::ALL.map(|class| LaneStatus {
                 // A bank with a backlog needs its own lane, but a member without a vote has none.
-                handoff_bytes: if voter.is_some() && self.outbox.has_backlog(class) {
+                handoff_bytes: if (voter.is_some() && self.outbox.has_backlog(class))
+                    || self.outbox.is_bypassing(self.now.monotonic_us)
+                {
                     0
                 } else {
                     self.compute_grant_bytes(recipient, class)

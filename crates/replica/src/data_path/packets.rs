@@ -22,6 +22,8 @@ const MIN_PROBED_AGE_US: u64 = 40_000;
 /// Covers the difference between a near and a far voter.
 const STALL_MARGIN_US: u64 = 20_000;
 const STALL_MEMORY_US: u64 = 3_000_000;
+/// Twice the interval of the ticks while work waits.
+const MAX_TICK_GAP_US: u64 = 20_000;
 const MAX_UNECHOED_COUNT: usize = 64;
 
 /// The least one-way delay of a path, with the offset between the clocks, and when it was seen.
@@ -105,6 +107,9 @@ pub(crate) struct Packets {
     active_since_us: u64,
     next_probe_us: u64,
     probe_count: usize,
+    /// When the last tick ran, if work waited then.
+    tick_us: Option<u64>,
+    turn_delay_us: u64,
 }
 
 impl Packets {
@@ -121,6 +126,18 @@ impl Packets {
     /// Returns the inbound and the outbound queueing delay.
     pub fn get_median_queues_us(&self) -> (u64, u64) {
         self.median_queues_us
+    }
+
+    pub fn get_turn_delay_us(&self) -> u64 {
+        self.turn_delay_us
+    }
+
+    /// Runs at each tick.
+    pub fn record_tick(&mut self, has_work: bool, now_us: u64) {
+        let previous_us = std::mem::replace(&mut self.tick_us, has_work.then_some(now_us));
+        let delay_us =
+            previous_us.map_or(0, |previous_us| (now_us - previous_us).saturating_sub(MAX_TICK_GAP_US));
+        self.turn_delay_us = (7 * self.turn_delay_us + delay_us.min(MAX_SAMPLE_AGE_US)) / 8;
     }
 
     pub fn update_medians(&mut self, now_us: u64) {
@@ -164,10 +181,6 @@ impl Packets {
     /// Returns true during a stall of `bank`, and for a while after its second.
     pub fn is_stalling(&self, bank: BankId, now_us: u64) -> bool {
         self.paths.get(&bank).is_some_and(|path| path.is_stalled || now_us < path.stalls_expire_us[0])
-    }
-
-    pub fn get_sent_us(&self, bank: BankId) -> u64 {
-        self.paths.get(&bank).map_or(0, |path| path.sent_us)
     }
 
     /// Returns false if a status that is newer by up to `MAX_REORDERING_US` has already arrived.

@@ -9,6 +9,8 @@ pub(crate) struct Timing {
     /// The queueing delays from the voters to this node, and back.
     pub inbound_queue_us: u64,
     pub outbound_queue_us: u64,
+    /// How late this node's timers usually fire. Its peers' processors are taken to be as busy.
+    pub turn_delay_us: u64,
     /// The view timeout without its backoff.
     pub timeout_us: u64,
 }

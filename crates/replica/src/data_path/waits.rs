@@ -5,6 +5,7 @@ use meridel_types::{ErrorCode, Item};
 use crate::{
     Fallible, Message, Replica, SizeClass, Store, Work,
     data_path::{inline_work::Duty, lanes::compute_metering_us, timing::select_reached_value},
+    ordering::chain::Chain,
 };
 
 /// An own lane that has stalled for this many timeouts of waiting work starts again.
@@ -18,6 +19,11 @@ const MAX_PREDECESSOR_TIMEOUT_US: u64 = 3_000_000;
 
 fn compute_predecessor_timeout_us(timeout_us: u64) -> u64 {
     MAX_PREDECESSOR_TIMEOUT_US.min(PREDECESSOR_TIMEOUT_COUNT * timeout_us)
+}
+
+/// Returns true if the newest block of `view` had to be pulled whole.
+fn lacks_cuts(chain: &Chain, view: u64) -> bool {
+    chain.get_blocks().last().is_some_and(|block| block.proposal.header.view == view && block.lanes.is_none())
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +46,7 @@ impl<S: Store> Replica<S> {
     /// Only work that can be ordered now waits, and its timer restarts in each view.
     pub(crate) fn review_waits(&mut self, limits: WaitLimits) -> Fallible<Waits> {
         let (now_us, is_halted) = (self.now.monotonic_us, self.chain.ledger.is_halted());
+        self.packets.record_tick(self.has_waiting_work(), now_us);
         self.release_batches_if_lagging();
         let (is_following, mut waits) = (self.is_following(), Waits::default());
         if is_halted || !is_following {
@@ -62,7 +69,17 @@ impl<S: Store> Replica<S> {
             waits.longest_us =
                 waits.longest_us.max(limits.proposal_us * self.measure_omission_percent() / 100);
         }
-        Ok(Waits { longest_us: waits.longest_us.max(waits.own_us), ..waits })
+        waits.longest_us = waits.longest_us.max(waits.own_us);
+        // While other lanes serve this node, it only complains. A handover costs it a catch-up, and everybody a pause.
+        if self.outbox.is_bypassing(now_us)
+            && lacks_cuts(&self.chain, self.view.number)
+            && self.inline_work.get_count() == 0
+            && self.lanes.count_own_bytes(SizeClass::Large) == 0
+        {
+            waits.own_us =
+                self.outbox.measure_service_wait_us(now_us).saturating_sub(self.compute_base_timeout_us());
+        }
+        Ok(waits)
     }
 
     /// Sends the inline work that is new to the leader, and repeats what it may have dropped.
@@ -99,11 +116,8 @@ impl<S: Store> Replica<S> {
                 }
                 wait_us
             });
-        // Under a leader that sends its cuts, the wait must go on: it is the evidence for a complaint.
-        let newest =
-            self.chain.get_blocks().last().filter(|block| block.proposal.header.view == self.view.number);
-        let lacks_cuts = newest.is_some_and(|block| block.lanes.is_none());
-        if lacks_cuts && waits_us[0] >= limits.proposal_us * 2 / 3 && self.outbox.bypass_own_lane(now_us) {
+        if self.outbox.review_own_lane(waits_us[0], limits, lacks_cuts(&self.chain, self.view.number), now_us)
+        {
             self.count_event("bypassed_lanes");
         }
         waits_us[0].max(waits_us[1]).max(self.measure_credit_wait_us())

@@ -11,6 +11,7 @@ use crate::{
     Work,
     data_path::{
         lanes::{CutLimits, RangeContent, Skip},
+        load_meter::compute_distance_bytes,
         staging::omit_staged_batches,
     },
     execution::{AssembledBlock, BlockInput, JobPurpose, ProposalSlot},
@@ -163,7 +164,8 @@ impl<S: Store> Replica<S> {
         self.cutter.set_incomplete_lanes(incomplete);
         let limits = CutLimits {
             credit_bytes: self.pacing.get_credit_bytes(),
-            optimistic_bytes: self.pacing.compute_limits().optimistic_bytes,
+            optimistic_bytes: self.pacing.compute_limits().optimistic_bytes
+                + compute_distance_bytes(timing.round_trip_us),
             block_bytes: self.view.cut_budget.choose_limit_bytes(block_bytes as u64, owner_count, &timing),
             prepare_us: self.pacing.get_prepare_us(),
             view_started_us: self.view.started_us,

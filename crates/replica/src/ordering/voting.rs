@@ -133,8 +133,7 @@ impl<S: Store> Replica<S> {
             let spacing_us = self.compute_spacing_us();
             // Between sites a packet costs more than a short wait for the next prepare vote.
             // None is to be expected at the end of a view or an epoch.
-            let is_vote_near = !self.config.settings.prompt_commit
-                && self.peers.is_wide_area()
+            let is_vote_near = self.peers.is_wide_area()
                 && self.choose_block_interval_us() <= MAX_COMMIT_VOTE_WAIT_US
                 && !self.pacemaker.has_delayed_timeout()
                 && !self.epoch.signer.get_prepared().is_some_and(|last| last.get_ledger().is_closing());

@@ -120,7 +120,10 @@ impl<S: Store> Replica<S> {
         // What a peer has is usually on its way to this node as well.
         let is_urgent = std::mem::take(&mut self.catch_up.is_active) || self.is_recovering();
         // A page would skip the blocks that are being pulled, and can leave this node detached.
-        let is_pulling = self.pulls.is_pulling(own.highest_rank.height + 1);
+        // No pull brings the certificates with which a voter that has timed out enters the next view.
+        let is_voting = !self.epoch.signer.has_timed_out() || !self.has_lanes();
+        let is_pulling = self.pulls.is_pulling(own.highest_rank.height + 1) && is_voting;
+        let certified_us = if is_voting { self.view.relaying.certified_us } else { 0 };
         let is_beyond_pulls = |progress: &Progress| {
             progress.epoch == own.epoch
                 && progress.committed_rank.height > own.highest_rank.height + KEPT_BLOCK_COUNT as u64
@@ -143,7 +146,7 @@ impl<S: Store> Replica<S> {
             is_behind |= since_us.is_some();
             // A node that keeps adopting certificates is only behind a queue, which a response would lengthen.
             if since_us
-                .is_some_and(|since_us| now_us >= since_us.max(self.view.relaying.certified_us) + delay_us)
+                .is_some_and(|since_us| now_us >= since_us.max(certified_us) + delay_us)
                 && now_us >= peer.sync_backoff.until_us.max(peer.banned_until_us)
                 // The response would wait behind an earlier one, or behind a staged batch.
                 && !((peer.sync_request_id.is_some() || !self.has_lanes()) && self.is_receiving_from(bank))

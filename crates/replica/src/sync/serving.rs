@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use meridel_types::{BankId, Verified};
+use meridel_types::{BankId, Certificate, Hash, Verified};
 
 use crate::{
     EntryRequest, Fallible, Message, Replica, Store, StoredRange, SyncRequest, SyncResponse,
@@ -34,6 +34,7 @@ const RETRY_INTERVAL_US: u64 = 10_000;
 const OBSERVER_BYTES_PER_US: u64 = 2;
 const MAX_OBSERVER_DRAIN_US: u64 = 2_000_000;
 const MAX_HELD_BLOCK_COUNT: usize = 1024;
+const RECENT_COMMIT_COUNT: usize = 64;
 const MAX_REPAIR_BYTES: u32 = 64 << 10;
 
 #[derive(Debug)]
@@ -59,6 +60,8 @@ pub(crate) struct Serving {
     /// The last member without a vote that got a response.
     served_observer: Option<BankId>,
     observer_drained_us: u64,
+    /// With their blocks' hashes, the newest last.
+    recent_commits: VecDeque<(Hash, Arc<Certificate>)>,
 }
 
 impl Serving {
@@ -102,6 +105,25 @@ impl Serving {
         }
     }
 
+    fn record_commit(&mut self, hash: Hash, certificate: &Verified<Certificate>) {
+        if self.recent_commits.back().is_none_or(|(last_hash, _)| *last_hash != hash) {
+            if self.recent_commits.len() == RECENT_COMMIT_COUNT {
+                self.recent_commits.pop_front();
+            }
+            self.recent_commits.push_back((hash, certificate.to_arc()));
+        }
+    }
+
+    /// A voter that gets its blocks late, and too few votes, needs only this. A page would put it further behind.
+    fn find_commit_on_held_block(&self, request: &SyncRequest) -> Option<Arc<Certificate>> {
+        let (_, certificate) =
+            self.recent_commits.iter().rfind(|(hash, _)| request.held_blocks.contains(hash))?;
+        Some(Arc::clone(certificate)).filter(|certificate| {
+            certificate.header.epoch == request.progress.epoch
+                && certificate.header.get_rank() > request.progress.committed_rank
+        })
+    }
+
     fn get_start_tag(&self, flow: Flow) -> u64 {
         self.finish_tags.get(&flow).map_or(self.start_tag, |tag| self.start_tag.max(*tag))
     }
@@ -133,6 +155,9 @@ impl<S: Store> Replica<S> {
     pub(crate) fn serve_next_sync_request(&mut self) -> Fallible<Option<u64>> {
         let (now_us, server_count) = (self.now.monotonic_us, self.epoch.other_voters.len().max(1) as u64);
         self.bulk.record_traffic(self.peers.committed_bytes, server_count, now_us);
+        if let Some(certificate) = self.chain.commit.as_ref().filter(|_| self.has_lanes()) {
+            self.serving.record_commit(self.chain.root.get_hash(), certificate);
+        }
         if self.serving.requests.is_empty() || now_us < self.serving.next_response_us {
             return Ok((!self.serving.requests.is_empty()).then_some(self.serving.next_response_us));
         }
@@ -237,6 +262,10 @@ impl<S: Store> Replica<S> {
             if epoch == requester.epoch && request.held_blocks.contains(&certificate.header.compute_hash()) {
                 response.commit = Some(certificate);
                 return Ok(is_current);
+            }
+            if let Some(commit) = self.serving.find_commit_on_held_block(request) {
+                response.commit = Some(commit);
+                return Ok(false);
             }
             if position > size || size > self.log.stored_size || *byte_count >= self.get_response_limit() {
                 return Ok(false);

@@ -121,3 +121,22 @@ fn an_owner_that_the_leader_omits_hands_off_its_batches() -> TestResult {
     assert!(report.total.latencies.max_us < 450 * MILLISECOND_US, "{report}");
     Ok(())
 }
+
+#[test]
+fn a_voter_with_late_blocks_and_too_few_votes_needs_only_certificates() -> TestResult {
+    let options = LoadOptions { batches_per_s: 300, duration_s: 2, ..build_options(100) };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
+    let (victim, silent) = (followers[0], [leader, followers[1]]);
+    cluster.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.recipient == victim && silent.contains(&envelope.sender)
+    });
+    let report = cluster.run_load(&options, |_, _| Ok(()))?;
+    assert_eq!(
+        (report.total.unanswered_count, cluster.get_counter(victim, "synced_pages")),
+        (0, 0),
+        "{report}"
+    );
+    Ok(())
+}

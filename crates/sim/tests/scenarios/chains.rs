@@ -214,10 +214,16 @@ fn a_chained_backlog_crosses_slow_links_about_once() -> TestResult {
     let mut cluster = options.build_cluster();
     cluster.start_and_warm_up()?;
     let links = Vec::from_iter((0..CHAIN_LENGTH).map(|index| build_sized_link(&cluster, index, 70)));
+    let chain_bytes: usize = links.iter().map(Item::compute_encoded_length).sum();
+    let sent_bytes = cluster.sum_messages(|envelope| match &envelope.message {
+        Message::LaneData(data) => data.bytes.len(),
+        _ => 0,
+    });
     let operations = Vec::from_iter(links.into_iter().map(|link| cluster.submit_once(ORIGIN, link)));
     cluster.wait_for_receipts(&operations, 20 * SECOND_US)?;
-    let skipped_count = cluster.get_counter(3, "skipped_batches");
-    assert!(skipped_count < CHAIN_LENGTH as u64, "blocks have skipped {skipped_count} batches");
+    // A skipped link is usually named again from the voters' caches, which sends nothing.
+    let copy_percent = 100 * sent_bytes.get() / (3 * chain_bytes);
+    assert!(copy_percent < 110, "each other voter has been sent {copy_percent}% of the chain");
     Ok(())
 }
 

@@ -276,8 +276,7 @@ fn the_nodes_that_a_client_asks_do_not_send_a_large_batch_again() {
 
 /// See journal/bugs/large-window-collapse.md.
 #[test]
-#[should_panic(expected = "large batches have no receipt")]
-fn known_issue_saturated_processors_slow_large_batches_on_idle_links() {
+fn saturated_processors_do_not_slow_large_batches_on_idle_links() {
     let options = LoadOptions {
         voter_count: 7,
         site_count: 1,

@@ -21,6 +21,8 @@ const TARGET_QUEUE_US: [u64; 2] = [14_000, 10_000];
 /// A handoff costs at least this much, so a lane whose uplink has a shorter queue keeps its owner's batches.
 const PREFERENCE_QUEUE_US: u64 = 4_000;
 const USUAL_INTERVAL_US: u64 = 20_000;
+/// The delays of busy processors vary widely.
+const TURN_DELAY_COUNT: u64 = 4;
 const MIN_WINDOW_BYTES: u64 = 1 << 10;
 /// The least windows of all lanes of a class together. The controller shares a link unevenly and takes
 /// jitter for a queue, and a lane with less would take seconds for a few batches.
@@ -195,7 +197,9 @@ impl Sender {
         // A packet leaves once in each block interval, and its own bytes are no standing queue.
         let target_us =
             TARGET_QUEUE_US[self.class as usize] * interval_us.max(USUAL_INTERVAL_US) / USUAL_INTERVAL_US;
-        self.window.adjust(timing.now_us, timing.round_trip_us, timing.outbound_queue_us, target_us);
+        // A status waits for a turn of both processors, which no smaller window shortens.
+        let queue_us = timing.outbound_queue_us.saturating_sub(TURN_DELAY_COUNT * timing.turn_delay_us);
+        self.window.adjust(timing.now_us, timing.round_trip_us, queue_us, target_us);
     }
 
     pub fn append_batch(&mut self, batch: &SignedBatch, lane: &Lane, now_us: u64) {

@@ -22,7 +22,9 @@ use meridel_types::{BankId, Error, ErrorCode, Hash, SignedBatch};
 
 use crate::{
     LaneStatus, SizeClass,
-    data_path::{carrier::MIN_SHARE_BYTES, fair_queue::FairQueue, leader_budgets::HandoffWindow},
+    data_path::{
+        carrier::MIN_SHARE_BYTES, fair_queue::FairQueue, leader_budgets::HandoffWindow, waits::WaitLimits,
+    },
     peers::Backoff,
 };
 
@@ -37,8 +39,9 @@ const MAX_WAIT_FACTOR: u64 = 3;
 const MAX_COMMIT_GAP_US: u64 = 100_000;
 /// Without a commit for this long, the leader may be late with every lane.
 const MAX_BYPASS_COMMIT_GAP_US: u64 = 30_000;
-/// The time that a handover takes. A bypass also ends with its view.
+/// A bypass of the own lane outlasts its cause by this. The next leader may be faulty too.
 const BYPASS_US: u64 = 1_000_000;
+const BYPASS_WINDOW_BYTES: u64 = 64 << 10;
 /// For this long after a debtor's backlog was over its limit, all time counts. Overload can end one view after another.
 const OVERLOAD_MEMORY_US: u64 = 3_000_000;
 /// A small batch of this age is repeated in the own lane, since another carrier could delay it as long again.
@@ -244,17 +247,16 @@ impl Outbox {
         })
     }
 
-    /// A limit may be exceeded by one batch, so that the largest fits.
+    /// A limit may be exceeded by one batch, so that the largest fits. One that lacks its predecessor must stay below
+    /// it, or batches that all wait for the same one would leave that no room.
     pub fn has_capacity(&self, batch: &SignedBatch, lacks_predecessor: bool) -> bool {
         let (class, bank) = (SizeClass::from_batch(batch), batch.debtor);
-        let Some(debtor) = self.entries.get_debtors().get(&bank) else { return true };
-        // Batches that all wait for this one would never make room for it.
-        if !lacks_predecessor && debtor.active_counts[class as usize] == 0 && self.has_successors(batch) {
-            return true;
-        }
+        let open_bytes =
+            self.entries.get_debtors().get(&bank).map_or(0, |debtor| debtor.byte_counts[class as usize]);
+        let byte_count = open_bytes + usize::from(lacks_predecessor) * batch.get_encoded_length();
         // The refusal of one link would end the rest of its chain, and no other node could order it sooner.
         let is_link = || lacks_predecessor || self.has_successors(batch);
-        self.is_within_byte_limit(bank, class, debtor.byte_counts[class as usize])
+        self.is_within_byte_limit(bank, class, byte_count)
             && (self.measure_backlog_age_us(class, bank) < MAX_ADMISSION_WAIT_US[class as usize] || is_link())
     }
 
@@ -551,7 +553,7 @@ impl Outbox {
         mut routes: Vec<Route>,
         now_us: u64,
     ) -> Vec<(BankId, SignedBatch)> {
-        let is_bypassed = class == SizeClass::Small && now_us < self.bypass_until_us;
+        let is_bypassed = class == SizeClass::Small && self.is_bypassing(now_us);
         routes.retain(|route| !is_bypassed || route.carrier != self.own_bank);
         self.apply_avoidance(&mut routes, now_us);
         let is_own_lane_timely = self.owns_lane
@@ -664,15 +666,42 @@ impl Outbox {
         }
     }
 
-    /// Runs while the leader sends this node no cuts and omits its small lane. If others' batches commit, this node hands off its batches,
-    /// since a new leader takes a handover. Returns true if that starts now.
-    pub fn bypass_own_lane(&mut self, now_us: u64) -> bool {
-        if now_us >= self.last_commit_us + MAX_BYPASS_COMMIT_GAP_US || self.is_congested(now_us) {
-            return false;
+    /// Hands off all small batches for a while if the leader omits the own lane, which has waited `wait_us` of
+    /// `limits`. Returns true if that starts now.
+    pub fn review_own_lane(
+        &mut self,
+        wait_us: u64,
+        limits: WaitLimits,
+        lacks_cuts: bool,
+        now_us: u64,
+    ) -> bool {
+        // A leader that delays every lane is replaced before this. An earlier bypass would hide its delay from the timers.
+        let is_omitted = wait_us >= limits.timeout_us * 5 / 4
+            || (lacks_cuts
+                && wait_us >= limits.proposal_us * 2 / 3
+                && now_us < self.last_commit_us + MAX_BYPASS_COMMIT_GAP_US);
+        let (was_bypassing, own_bank) = (self.is_bypassing(now_us), self.own_bank);
+        if (is_omitted && !self.is_congested(now_us)) || (was_bypassing && lacks_cuts) {
+            self.bypass_until_us = now_us + BYPASS_US;
+            // This node sees commits late, which the window takes for a queue at the carriers.
+            self.handoff_window.raise_to(BYPASS_WINDOW_BYTES);
         }
-        let own_bank = self.own_bank;
-        self.repeat_class_placements(SizeClass::Small, |carrier| carrier == own_bank, now_us);
-        now_us >= std::mem::replace(&mut self.bypass_until_us, now_us + BYPASS_US)
+        let is_new = !was_bypassing && self.is_bypassing(now_us);
+        if is_new {
+            self.repeat_class_placements(SizeClass::Small, |carrier| carrier == own_bank, now_us);
+        }
+        is_new
+    }
+
+    pub fn is_bypassing(&self, now_us: u64) -> bool {
+        now_us < self.bypass_until_us
+    }
+
+    /// Returns the longest wait of a small batch for a lane, or in one.
+    pub fn measure_service_wait_us(&self, now_us: u64) -> u64 {
+        let debtors = self.classes[0].backlog.list_keys().into_iter();
+        let ages_us = debtors.map(|debtor| self.measure_backlog_age_us(SizeClass::Small, debtor));
+        ages_us.max().unwrap_or(0) + self.measure_wait_us(now_us).unwrap_or(0)
     }
 
     /// Nothing is late for a wait that a view change or a halt explains.
@@ -682,7 +711,6 @@ impl Outbox {
 
     /// A view that has committed until its end explains no wait. Short terms would otherwise stop the timers for ever.
     pub fn enter_view(&mut self, now_us: u64) {
-        self.bypass_until_us = 0;
         self.release_postponed(u64::MAX, now_us);
         if now_us >= self.last_commit_us + MAX_COMMIT_GAP_US {
             self.restart_timers(now_us);

@@ -218,8 +218,7 @@ fn only_a_batch_that_has_never_left_is_refused_for_overload() {
 }
 
 #[test]
-#[should_panic(expected = "a second batch exceeds the limit")]
-fn known_issue_an_awaited_predecessor_exceeds_a_byte_limit() {
+fn waiting_successors_leave_room_for_their_predecessor_within_the_byte_limit() {
     let mut outbox = Outbox::new(get_bank(1));
     let successors = (0..).map(|index| build_successor(&index.to_string(), "head"));
     for successor in successors {
@@ -230,7 +229,7 @@ fn known_issue_an_awaited_predecessor_exceeds_a_byte_limit() {
     }
     let is_full = outbox.get_byte_count() >= MAX_OTHER_BYTES[SizeClass::Small as usize];
     let is_admitted = outbox.has_capacity(&build_batch(0, "head", 1), false);
-    assert!(!(is_full && is_admitted), "a second batch exceeds the limit");
+    assert_eq!((is_full, is_admitted), (false, true));
 }
 
 #[test]

@@ -22,7 +22,7 @@ use crate::data_path::{
 /// slow block thus complain, and back off, first.
 const STALL_MARGIN_US: u64 = 1_500_000;
 /// A node whose own links have queues may cause its delays itself, so it waits this many times longer for a handover.
-const QUEUED_HANDOVER_FACTOR: u64 = 4;
+const QUEUED_HANDOVER_FACTOR: u64 = 8;
 /// With trees, this many repairs in a view extend its commit timer: two swaps and the fallback.
 const MAX_REPAIR_COUNT: u32 = 3;
 
@@ -273,7 +273,7 @@ impl ViewTimers {
             self.queued_until_us = context.now_us + context.base_timeout_us;
         }
         let factor = if context.now_us < self.queued_until_us { QUEUED_HANDOVER_FACTOR } else { 1 };
-        waits.own_us >= limits.proposal_us && self.lateness.get_overdue_us() >= factor * limits.timeout_us / 2
+        waits.own_us >= limits.proposal_us && self.lateness.get_overdue_us() >= factor * limits.timeout_us / 4
     }
 
     /// Adjusts the backoffs. A quick view change shows that the leader was slow and the network was not.
