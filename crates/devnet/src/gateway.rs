@@ -3,12 +3,14 @@
 use std::{
     fs::{self, File},
     io::{BufRead, BufReader, Write},
+    net::TcpStream,
     os::unix::fs::OpenOptionsExt,
     path::Path,
     process::{Command, Stdio},
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use meridel_types::Hash;
 
 use crate::{Node, process::Process};
@@ -42,6 +44,22 @@ impl Gateway {
             bail!("the gateway of {} did not start: {}", node.get_bank(), fs::read_to_string(log_path)?);
         };
         Ok(Self { process, url: url.into(), token })
+    }
+
+    /// Returns once `/healthz` is 200, as a load balancer requires. That request waits for the gateway's first read.
+    pub fn wait_until_healthy(&self, timeout: Duration) -> Result<()> {
+        let (address, start) = (self.url.trim_start_matches("http://"), Instant::now());
+        loop {
+            let (mut stream, mut response) = (TcpStream::connect(address)?, String::new());
+            stream.set_read_timeout(Some(timeout))?;
+            write!(stream, "GET /healthz HTTP/1.1\r\nHost: {address}\r\n\r\n")?;
+            BufReader::new(stream).read_line(&mut response)?;
+            if response.starts_with("HTTP/1.1 200") {
+                return Ok(());
+            }
+            ensure!(start.elapsed() < timeout, "after {timeout:?}, /healthz of {address} answers {response}");
+            std::thread::sleep(Duration::from_millis(100));
+        }
     }
 
     pub fn get_url(&self) -> &str {

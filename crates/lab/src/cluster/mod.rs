@@ -39,6 +39,8 @@ use crate::{
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A new journal reads the history first.
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_CONCURRENT_CALLS: usize = 64;
 const MAX_LOAD_THREADS: usize = 16;
 
@@ -195,7 +197,10 @@ impl Cluster {
     /// Starts `program` as the gateway of each of `banks`. Clients that connect later pay through them.
     pub fn start_gateways(&self, program: &Path, banks: &[usize], format: MessageFormat) -> Result<()> {
         meridel_network::raise_file_limit()?;
-        let start = |&bank: &usize| Ok((bank, Arc::new(Gateway::start(program, self.get_node(bank))?)));
+        let start = |&bank: &usize| {
+            let gateway = Gateway::start(program, self.get_node(bank))?;
+            gateway.wait_until_healthy(GATEWAY_TIMEOUT).map(|()| (bank, Arc::new(gateway)))
+        };
         let gateways = banks.iter().map(start).collect::<Result<_>>()?;
         self.gateways.set((format, gateways)).ok().context("the gateways are already running")
     }

@@ -196,8 +196,16 @@ impl Bank {
 
     /// Returns the log of a gateway that does not start.
     pub fn start_gateway(&self, clock_error_s: i64) -> Result<GatewayProcess, String> {
+        self.spawn_gateway(&mut self.build_gateway_command(clock_error_s))
+    }
+
+    pub fn build_gateway_command(&self, clock_error_s: i64) -> Command {
         let mut command = self.build_command(&self.program, clock_error_s);
         command.args(["gateway", "--config", "gateway.toml"]).stdout(Stdio::piped());
+        command
+    }
+
+    pub fn spawn_gateway(&self, command: &mut Command) -> Result<GatewayProcess, String> {
         let mut process =
             command.stderr(fs::File::create(self.get_path("gateway.log")).unwrap()).spawn().unwrap();
         let mut line = String::new();

@@ -3,6 +3,7 @@
 
 mod bank;
 mod checker;
+mod conversion_faults;
 mod journal_damage;
 mod known_issues;
 mod message;

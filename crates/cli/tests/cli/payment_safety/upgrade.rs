@@ -21,9 +21,9 @@ use crate::{
 };
 
 const FIRST_VERSION: &str = "0.1.0";
-const VERSIONS: [&str; 4] = [FIRST_VERSION, "0.2.0", "0.3.0", "0.4.0"];
+pub const VERSIONS: [&str; 4] = [FIRST_VERSION, "0.2.0", "0.3.0", "0.4.0"];
 /// Each archive holds a state directory that replaces the gateway's in the fixture of that version.
-const STATE_ARCHIVES: [(&str, &str); 3] =
+pub const STATE_ARCHIVES: [(&str, &str); 3] =
     [("0.3.0", "gateway-backup"), ("0.4.0", "gateway-backup"), ("0.3.0", "converted-by-0.4.0")];
 /// The value date of the held payments, in days from the start.
 const HOLD_DAY_COUNT: u16 = 9;
@@ -32,7 +32,7 @@ const START_MS: u64 = 1_799_409_600_000;
 
 /// What the release answered before it was stopped.
 #[derive(Serialize, Deserialize)]
-struct Record {
+pub struct Record {
     attempts: Vec<Attempt>,
     /// The output of `meridel verify` for `receipt-<position>.json`.
     receipts: Vec<Value>,
@@ -220,9 +220,19 @@ fn get_archive_path(version: &str, name: &str) -> PathBuf {
     Path::new(FIXTURE_ROOT).join(format!("{version}-{name}.tar.xz"))
 }
 
-fn unpack_fixture(version: &str) -> Workspace {
+pub fn unpack_fixture(version: &str) -> Workspace {
     let workspace = Workspace::new();
     unpack_archive(&get_archive_path(version, "payments"), &workspace);
+    workspace
+}
+
+/// Takes one of `STATE_ARCHIVES`.
+pub fn unpack_state_fixture(version: &str, name: &str) -> Workspace {
+    let workspace = unpack_fixture(version);
+    let state_directory = workspace.get_path("banks/B001ZZT0/client-state");
+    fs::remove_dir_all(&state_directory).unwrap();
+    unpack_archive(&get_archive_path(version, name), &workspace);
+    fs::rename(workspace.get_path("state"), state_directory).unwrap();
     workspace
 }
 
@@ -358,7 +368,7 @@ fn check_retries(session: &mut Session, record: &Record, is_in_window: bool) {
 }
 
 /// Sets the clock to `downtime_ms` after the release was stopped, and starts no node. The last value reserves the ports.
-fn open_fixture(workspace: Workspace, downtime_ms: u64) -> (Record, Bank, impl Sized) {
+pub fn open_fixture(workspace: Workspace, downtime_ms: u64) -> (Record, Bank, impl Sized) {
     let record: Record = serde_json::from_str(&workspace.read_file("record.json")).unwrap();
     let bank = Bank::open(workspace, Path::new(PROGRAM), record.stopped_at_ms + downtime_ms);
     let port_workspace = Workspace::new();
@@ -448,12 +458,7 @@ fn payments_continue_after_an_upgrade_past_the_duplicate_window() {
 fn payments_continue_from_an_old_backup_or_a_converted_journal() {
     for (version, name) in STATE_ARCHIVES {
         println!("{version}-{name}");
-        let workspace = unpack_fixture(version);
-        let state_directory = workspace.get_path("banks/B001ZZT0/client-state");
-        fs::remove_dir_all(&state_directory).unwrap();
-        unpack_archive(&get_archive_path(version, name), &workspace);
-        fs::rename(workspace.get_path("state"), state_directory).unwrap();
-        check_upgrade(workspace, version, 600_000);
+        check_upgrade(unpack_state_fixture(version, name), version, 600_000);
     }
 }
 

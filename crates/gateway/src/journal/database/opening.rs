@@ -19,7 +19,7 @@ const FIRST_COUNTER_VERSION: u32 = 2;
 pub const DAMAGE_SETTINGS: &str = "PRAGMA secure_delete = ON; PRAGMA cell_size_check = ON;";
 /// The gateway starts its own checkpoints at half of `wal_autocheckpoint`. A backup delays both, and
 /// `journal_size_limit` then returns the space.
-const LOG_SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+const LOG_SETTINGS: &str = "PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;
     PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 49152; PRAGMA journal_size_limit = 117440512;";
 /// A database with this many free pages, as after a conversion, is rewritten if they are most of it.
 const MIN_VACUUM_PAGE_COUNT: i64 = 16_384;
@@ -107,6 +107,8 @@ pub fn open_files(
         }
         Ok(())
     })?;
+    // A backup is known by its mode, so that changes only once `initialize` has committed.
+    enable_write_ahead_log(&connection)?;
     // From here on the syncer syncs the write-ahead log, and SQLite only for its checkpoints.
     connection.pragma_update(None, "synchronous", "NORMAL")?;
     directory.sync_all()?;
@@ -119,6 +121,15 @@ pub fn require_counted_commits(store: &mut Store, expected_count: u64) -> Result
     CommitCounter::check_count(store.get_commit_count(), expected_count)?;
     if store.get_commit_count() > expected_count {
         store.require_row();
+    }
+    Ok(())
+}
+
+fn enable_write_ahead_log(connection: &Connection) -> rusqlite::Result<()> {
+    // The change commits after its row, so only a statement that runs to its end reports a full disk.
+    // The read then creates the log's file.
+    for query in ["PRAGMA journal_mode = WAL", "PRAGMA user_version"] {
+        connection.prepare(query)?.query_map([], |_| Ok(()))?.try_for_each(|row| row)?;
     }
     Ok(())
 }

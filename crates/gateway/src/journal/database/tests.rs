@@ -37,6 +37,26 @@ fn count_runs(directory: &Path) -> usize {
     names.filter(|name| name.to_str().unwrap().contains("-run-")).count()
 }
 
+#[tokio::test]
+async fn backup_is_still_known_as_one_after_a_failed_opening() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal.sqlite");
+    close_database(open_database(&path, None)).await;
+    Connection::open(&path).unwrap().pragma_update(None, "journal_mode", "delete").unwrap();
+    let mut marks = Vec::new();
+    for fails in [true, false, false] {
+        let opened = Database::open(&path, 5, None, SMALL_LIMITS, |_, stored| {
+            marks.push(stored.is_backup);
+            anyhow::ensure!(!fails);
+            Ok(())
+        });
+        if let Ok(opened) = opened {
+            close_database(opened).await;
+        }
+    }
+    assert_eq!(marks, [true, true, false]);
+}
+
 #[test]
 fn full_disk_gets_no_advice_to_discard_the_journal() {
     let build_error = |code| anyhow::Error::from(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None));

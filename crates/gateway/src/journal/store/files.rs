@@ -124,25 +124,26 @@ impl Files {
         File::open(self.build_path("-wal"))
     }
 
+    /// Returns `None` for a backup, and for a new journal, until a process has opened it for writing.
+    fn find_pin_file(&self) -> io::Result<Option<File>> {
+        match self.open_write_ahead_log() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// Keeps every process from deleting a file until the result is dropped. A connection must be open.
     pub fn pin_files(&self) -> io::Result<Option<File>> {
-        match self.open_write_ahead_log() {
-            Ok(file) => file.lock_shared().map(|()| Some(file)),
-            // The database is itself a backup, which no process writes.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error),
-        }
+        self.find_pin_file()?.map(|file| file.lock_shared().map(|()| file)).transpose()
     }
 
     /// Returns false if the files are pinned.
     pub fn remove_files(&self, paths: &[PathBuf]) -> io::Result<bool> {
-        let pin = self.open_write_ahead_log()?;
-        match pin.try_lock() {
+        // The lock ends at once, since a pin that is taken from now on reads a manifest without these files.
+        match self.find_pin_file()?.map_or(Ok(()), |file| file.try_lock()) {
             Err(TryLockError::WouldBlock) => return Ok(false),
             result => result?,
         }
-        // A pin that is taken from now on reads a manifest without these files.
-        drop(pin);
         for path in paths {
             match fs::remove_file(path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
