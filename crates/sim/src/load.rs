@@ -37,6 +37,8 @@ pub struct LoadOptions {
     /// See [`Capacity::processor_cost_percent`].
     pub processor_cost_percent: u64,
     pub packet_cost: Option<PacketCost>,
+    /// See [`Settings::min_execution_job_bytes`].
+    pub min_execution_job_bytes: Option<u64>,
     /// They crash when the load starts.
     pub dead_nodes: Vec<NodeIndex>,
     /// A proof excludes one voter in each interval, from the last index down.
@@ -69,6 +71,7 @@ impl Default for LoadOptions {
             slow_link_mbit_s: 20,
             processor_cost_percent: 100,
             packet_cost: None,
+            min_execution_job_bytes: None,
             dead_nodes: Vec::new(),
             batches_per_s: 2_000,
             transfer_count: 10,
@@ -86,6 +89,7 @@ impl LoadOptions {
         ClusterConfig {
             signature_scheme: select_default_scheme(self.voter_count),
             settings: Settings {
+                min_execution_job_bytes: self.min_execution_job_bytes,
                 vote_routing: self.vote_routing,
                 hub_count: self.hub_count,
                 ..Settings::default()

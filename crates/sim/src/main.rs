@@ -95,6 +95,9 @@ struct LoadArguments {
     /// The nanoseconds that each byte adds to --packet-us.
     #[arg(long, default_value_t = 8, requires = "packet_us", value_parser = clap::value_parser!(u64).range(..=100_000))]
     packet_byte_ns: u64,
+    /// Executes blocks of this size as jobs, and sends previews of those that are four times as large.
+    #[arg(long)]
+    execution_job_bytes: Option<u64>,
     /// The indexes of the nodes that crash when the load starts.
     #[arg(long, value_delimiter = ',')]
     dead_nodes: Vec<usize>,
@@ -150,6 +153,7 @@ impl LoadArguments {
             processor_cost_percent: self.processor_cost,
             packet_cost: (self.packet_us > 0)
                 .then_some(PacketCost { packet_ns: 1_000 * self.packet_us, byte_ns: self.packet_byte_ns }),
+            min_execution_job_bytes: self.execution_job_bytes,
             dead_nodes: self.dead_nodes,
             batches_per_s: self.rate,
             transfer_count: self.transfers.get(),
