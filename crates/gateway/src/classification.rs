@@ -57,6 +57,8 @@ pub(crate) enum Identifier {
 pub(crate) struct Known {
     pub batches: Vec<KnownBatch>,
     pub transfers: HashMap<Identifier, Vec<KnownTransfer>>,
+    /// The batch ids of the open and the waiting `transfers` that are legs with other terms than the message has.
+    pub other_leg_ids: Vec<String>,
 }
 
 /// A transfer that the table relates to a known one.
@@ -97,6 +99,8 @@ pub(crate) enum Classification<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Relation {
     SamePayment,
+    /// The same payment as a leg that may still settle, with other terms or none.
+    OtherTrade,
     ReusedUetr,
     Similar,
 }
@@ -367,7 +371,15 @@ fn list_matches(message: &Identity, known: &Known) -> Vec<(Duplicate, Relation, 
     }
     for (transfer_index, (key, _)) in message.transfers.iter().enumerate() {
         let compare = |(other, batch_id, status)| {
-            Some((compare_transfers(key, other, message.similar_policy)?, batch_id, status))
+            let relation = match (compare_transfers(key, other, message.similar_policy)?, status) {
+                (Relation::SamePayment, Status::Open { .. } | Status::Queued { .. })
+                    if known.other_leg_ids.contains(batch_id) =>
+                {
+                    Relation::OtherTrade
+                }
+                (relation, _) => relation,
+            };
+            Some((relation, batch_id, status))
         };
         let best = (key.list_related_identifiers().filter_map(|identifier| lists.get(&identifier)))
             .flat_map(|list| list.select_matches(key, message.similar_policy))
@@ -377,6 +389,9 @@ fn list_matches(message: &Identity, known: &Known) -> Vec<(Duplicate, Relation, 
             let (reason, subject) = match (relation, status) {
                 (Relation::SamePayment, Status::Ordered { .. }) => (Reason::DuplicateTransfer, "the payment"),
                 (Relation::SamePayment, _) => (Reason::RepeatedIdentifier, "the payment"),
+                (Relation::OtherTrade, _) => {
+                    (Reason::RepeatedIdentifier, "the payment, as a leg with other terms,")
+                }
                 (Relation::ReusedUetr, _) => (Reason::RepeatedIdentifier, "a payment with this UETR"),
                 (Relation::Similar, _) => (Reason::PossibleDuplicate, "a similar payment"),
             };

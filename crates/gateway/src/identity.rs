@@ -7,7 +7,8 @@ use std::collections::{BTreeSet, HashMap};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_iso20022::{OriginalMessage, OriginalTransaction};
 use meridel_types::{
-    BankId, Batch, Currency, Date, Hash, Transfer, Uetr, compute_transfers_hash, find_whole_number,
+    BankId, Batch, Currency, Date, Hash, TradeTerms, Transfer, Uetr, compute_transfers_hash,
+    find_whole_number,
 };
 use serde::{Deserialize, Serialize};
 
@@ -199,6 +200,7 @@ pub(crate) struct Identity {
     pub version_8_uetrs: Vec<(usize, Uetr)>,
     pub transfers: Vec<(TransferKey, Option<DerivedUetrs>)>,
     pub similar_policy: SimilarPolicy,
+    pub trade: Option<Box<TradeTerms>>,
 }
 
 impl Identity {
@@ -236,6 +238,7 @@ impl Identity {
             has_creation_date: original.is_iso_message(),
             transfers: original.transactions.iter().map(build_key).collect(),
             similar_policy: SimilarPolicy::Refuse,
+            trade: None,
         }
     }
 
@@ -258,7 +261,7 @@ impl Identity {
             (key, derived)
         };
         let transfers = std::iter::zip(&batch.transfers, &original.transactions).map(build_key).collect();
-        Self { transfers, ..Self::from_original(original) }
+        Self { transfers, trade: batch.trade.clone(), ..Self::from_original(original) }
     }
 }
 

@@ -86,6 +86,7 @@ fn describe_answer(new: &[Fields], old: Fields, status: Status, allows_similar: 
             .list_identifiers()
             .map(|identifier| (identifier, vec![transfer.clone()]))
             .collect(),
+        ..Known::default()
     };
     match classify_message(&build_identity(new, allows_similar), &known) {
         Classification::Retry(_) => "retry".into(),

@@ -7,6 +7,7 @@ use meridel_types::{Hash, encode};
 
 use super::{
     keys::{Table, get_final_number},
+    legs::add_leg,
     records::{PreparedRecords, Records, Trailing},
     retention::{RETENTION_MS, put_until, schedule_deletion},
 };
@@ -37,7 +38,7 @@ impl StoredContent {
     }
 }
 
-/// Returns the records of a claim: its own, that of its batch id, and those of its transfers. Each key lacks
+/// Returns the records of a claim: its own, those of its batch id, and those of its transfers. Each key lacks
 /// the sequence number at its end.
 pub(super) fn prepare_claim(payment: &Payment, identity: &Identity) -> PreparedRecords {
     let claim = Claim {
@@ -52,6 +53,7 @@ pub(super) fn prepare_claim(payment: &Payment, identity: &Identity) -> PreparedR
         &Table::ClaimedBatches.build_id_key(&identity.batch_id, &[]),
         &StoredContent::new(content.expect("the identity of a payment has a content")),
     );
+    add_leg(&mut prepared, &payment.batch, None);
     for (index, (key, _)) in (0u32..).zip(&identity.transfers) {
         for identifier in key.list_identifiers() {
             prepared.add_record(

@@ -12,6 +12,7 @@ use super::{
     index::list_ordered_batches,
     keys::Table,
     known::KnownReader,
+    legs::has_other_leg,
     pending::{Pending, is_pending_and},
     queue::has_cancelled_transfer,
     records::Records,
@@ -56,7 +57,12 @@ impl Journal {
             for skip_count in 0.. {
                 let batches = list_ordered_batches(records, &message.batch_id)?;
                 let are_used_up = batches.iter().map(|(_, batch)| is_used_up(records, batch));
-                if is_withdrawn(records, &message)?
+                // Only another leg passes the id of a leg, so that a retry without the terms is a conflict.
+                let is_taken_by_leg = message.trade.is_none()
+                    && skip_count >= stored_count
+                    && has_other_leg(records, &message.batch_id, None)?;
+                if is_taken_by_leg
+                    || is_withdrawn(records, &message)?
                     || are_used_up.collect::<Result<Vec<_>>>()?.contains(&false)
                 {
                     break;

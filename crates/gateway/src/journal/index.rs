@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::{
     keys::Table,
+    legs::add_leg,
     queue::{find_final_status, read_resolved},
     records::{PreparedRecords, Records, Trailing},
     retention::{RETENTION_MS, put_until},
@@ -129,6 +130,7 @@ impl PreparedEntry {
         let signed_hash = compute_signed_hash(batch);
         records.add_record(&Table::Entries.build_number_key(position, &[]), &compute_entry_time_ms(entry));
         if !is_conflict(entry) {
+            add_leg(&mut records, batch, Some(position));
             let (batch_id, content) = (batch.batch_id.clone(), BatchContent::from_batch(batch));
             let rejected_count = batch.transfers.len() - entry.count_settled_transfers();
             let stated_times = Trailing(batch.transaction_ids.as_ref().and_then(|ids| ids.stated_times));

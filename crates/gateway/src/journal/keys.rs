@@ -91,6 +91,8 @@ pub(super) enum Table {
     QueuedPayments = 81,
     /// By batch id: the batch id of a payment that has left `QueuedPayments`, until the gateway has logged that.
     ResolvedPayments = 82,
+    /// By normalized batch id, and the position of its entry or the sequence number of its claim: the terms of a leg.
+    Legs = 83,
 
     // The conversion empties the rest.
     /// From versions 2 to 4: the number of commits.
@@ -172,6 +174,7 @@ static LAYOUTS: [(Placement, SearchKey); 256] = {
     layouts[Table::Withdrawals as usize] = (Placement::Run, SearchKey::BatchId);
     layouts[Table::WithdrawnTransfers as usize] = (Placement::Run, SearchKey::Length(33));
     layouts[Table::Resolutions as usize] = (Placement::Run, SearchKey::Length(9));
+    layouts[Table::Legs as usize] = (Placement::Run, SearchKey::BatchId);
     layouts[Table::Requests as usize] = (Placement::Attachment, SearchKey::Whole);
     layouts
 };

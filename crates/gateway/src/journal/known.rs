@@ -10,6 +10,7 @@ use super::{
     claims::{Claim, StoredContent},
     index::{self, Settlement},
     keys::{Table, get_final_number},
+    legs::has_other_leg,
     pending::is_pending,
     records::Records,
     signatures::find_signature,
@@ -210,6 +211,16 @@ impl<'a> KnownReader<'a> {
         }
         if includes_settled {
             self.add_settled_transfers(message, &mut known)?;
+        }
+        let unsettled = known
+            .transfers
+            .values()
+            .flatten()
+            .filter(|other| !matches!(other.status, Status::Ordered { .. }));
+        for batch_id in HashSet::from_iter(unsettled.map(|other| &other.batch_id)) {
+            if has_other_leg(self.records, batch_id, message.trade.as_deref())? {
+                known.other_leg_ids.push(batch_id.clone());
+            }
         }
         Ok(known)
     }

@@ -17,6 +17,7 @@ mod index;
 mod keys;
 mod known;
 mod legacy_records;
+mod legs;
 mod listing;
 mod locks;
 mod lost_signatures;

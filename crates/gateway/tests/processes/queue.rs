@@ -289,6 +289,41 @@ fn legs_settle_together_and_their_terms_are_content() {
 }
 
 #[apply(register_test!)]
+fn leg_that_is_sent_again_without_its_terms_is_never_paid_outright() {
+    let cluster = Cluster::start_at_noon();
+    let mut gateway = cluster.start_gateway(0);
+    let post_leg = |gateway: &Caller, terms: &str, message: &str| {
+        gateway.post_xml(&format!("{terms}&format=json&wait_ms=0"), message).to_json()
+    };
+    let messages = [
+        build_single("NONREF", 1, 10),
+        build_pacs_without_uetrs("NONREF", &[(2, 10)]),
+        build_dated("NONREF", 3, 10, 1),
+    ];
+    let batch_ids = messages
+        .each_ref()
+        .map(|message| post_leg(&gateway, EURO_LEG, message)["batch_id"].as_str().unwrap().to_owned());
+    wait_until(|| list_waiting(&gateway).as_array().unwrap().len() == 2);
+    let other_terms = EURO_LEG.replace("110", "111");
+    // The third leg is held, so only the first journal has it.
+    for leg_count in [3, 2] {
+        for message in &messages[..leg_count] {
+            assert_eq!(gateway.post_xml("", message).list_codes(), ["DU01"]);
+            assert_eq!(gateway.post_xml(&other_terms, message).list_codes(), ["DU03"]);
+            assert_eq!(gateway.post_xml("", &message.replace("NONREF", "named")).list_codes(), ["DU03"]);
+        }
+        drop(gateway);
+        cluster.delete_journal();
+        gateway = cluster.start_gateway(0);
+    }
+    assert_eq!(gateway.confirm_withdrawal(&batch_ids[0]), 200);
+    assert_eq!(gateway.post_xml("", &messages[0]).list_codes(), ["DU01"]);
+    wait_until(|| post_leg(&gateway, &other_terms, &messages[0])["position"].is_u64());
+    assert_eq!(list_field(&gateway, "/v1/queue", "transfers", "receive_amount"), json!([110, 111]));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE);
+}
+
+#[apply(register_test!)]
 fn held_leg_keeps_its_terms_when_its_request_is_read_again() {
     let mut cluster = start_unfunded();
     let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}ignore_columns = ['note']\n")).unwrap();
