@@ -46,8 +46,26 @@ also executed from a snapshot, which has none (mutant 56).
 **Pairing.** The first version put all legs into two hash tables in each resolution: 3.7 ms with 16,352 unmatched legs and 5.3 ms with unfunded pairs, when one bank queued one transfer.
 One bank could have caused that in every block. Each list now keeps its legs sorted until it changes, and a merge finds the pairs: 0.2 and 0.7 ms.
 
+**Empty queues.** Against the commit before, `callgrind` counts 37 more instructions for each transfer, and no more hashed bytes. Times were too noisy to show that.
+It first counted 116: a further caller had stopped the compiler from inlining a closure in the lookup of the two accounts.
+
+**On real nodes.** `meridel-lab bench --voters 32 --duration-s 8`, at 20,000 transfers/s on one busy machine, three alternating runs each:
+
+| `--waiting-transfers` | Cores of all nodes | p99 | Largest node |
+|---|---|---|---|
+| 0 | 12.3, 13.6, 14.2 | 60, 44, 45 ms | 102 to 104 MiB |
+| 512 | 13.4, 13.2, 14.6 | 104, 51, 44 ms | 119 to 121 MiB |
+
+On such a cluster, one funding motion settled 15,872 transfers in one resolution, in one run. No batch of a light load waited over 0.46 s.
+`receipt` for it took 0.3 s and wrote 9.5 MB, `verify` 0.4 s, `audit` 0.4 s, and `queue list` of 512 transfers 0.2 s.
+
+**Memory.** Two limits had assumed small values. A read reserved 6 kB of its client's budget, and one of a full queue can need 270 kB. The tree of uncommitted blocks counted only payloads, and each failed view can leave a sibling with a full resolution. Both count them now.
+
 ## Tests
 
 The reference keeps each bank's transfers in ledger order, pairs legs by comparing their fields, and offsets by cutting every queue at what its account could pay if all that is left were credited.
 The ledger sorts its lists, pairs by a hash, and drops single transfers. `crates/ledger/tests/queue` compares the two after each block, and the offsetting set with every combination of prefixes.
 The reference knows no blocks either, so the simulator also asks it, for each certified state, whether a resolution would still end anything.
+
+A campaign of 24,000 schedules, of which one in eight draws queues, had no failure. It queued 20,201 transfers, resolved 1,603 gridlocks and settled 1,251 trades.
+Transfers waited through 2,243 epoch boundaries, 1,880 entries in a halt and 1,310 served snapshots, and resets of time expired 472.
