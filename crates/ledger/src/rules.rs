@@ -202,7 +202,12 @@ impl Rules {
 
     /// Starts the next `version` at `time_ms`. Retired keys, allowances and resets of time stay in force.
     pub fn upgrade(&self, version: u8, time_ms: u64) -> Self {
-        Self::Versioned { version, state: self.get_state().cloned().unwrap_or_else(|| State::new(time_ms)) }
+        let mut state = self.get_state().cloned().unwrap_or_else(|| State::new(time_ms));
+        // Older rules neither hash nor store the extension, so what it holds depends on the node's last restart.
+        if !self.get_rule_set().starts_with_epoch {
+            state.extension = Extension::default();
+        }
+        Self::Versioned { version, state }
     }
 
     pub fn get_version(&self) -> u8 {

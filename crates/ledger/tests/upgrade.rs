@@ -4,8 +4,8 @@ mod support;
 
 use meridel_ledger::{Ledger, Unorderable};
 use meridel_types::{
-    Batch, BatchResult, Date, ErrorCode, HistoryCheck, Item, MotionAction, Outcome::*, SignedMotion,
-    UetrCheck, decode, encode, testing::get_euro,
+    Batch, BatchResult, Date, ErrorCode, HistoryCheck, Item, MotionAction, Outcome::*, RULES_VERSION,
+    SignedMotion, UetrCheck, decode, encode, testing::get_euro,
 };
 use support::{Fixture, get_bank, get_error_code};
 
@@ -145,4 +145,21 @@ fn only_the_upgrade_to_version_4_closes_the_epoch_which_keeps_its_first_rules() 
         assert_eq!(ledger.get_epoch_rule_set(), ledger.get_rule_set());
     }
     assert_eq!(fixture.submit_batch(batch), Ok(BatchResult::Executed(vec![Settled])));
+}
+
+/// A node that has restarted before the upgrade knows only what a snapshot of the old rules holds.
+#[test]
+fn the_state_after_an_upgrade_does_not_depend_on_a_restart_before_it() {
+    for version in 1..RULES_VERSION {
+        let commitments = [false, true].map(|is_restarted| {
+            let mut fixture = Fixture::with_rules(4, 1, version);
+            fixture.execute_payments(0, false, &[(1, 1, 1)]);
+            if is_restarted {
+                fixture.restore_from_snapshot();
+            }
+            upgrade_rules(&mut fixture);
+            fixture.ledger.compute_commitment()
+        });
+        assert_eq!(commitments[0], commitments[1], "from version {version}");
+    }
 }
