@@ -14,6 +14,7 @@ Each file records one design decision: the problem, every option with its number
 - [State sync](state-sync.md)
 - [Catch-up on slow links and among hostile members](catch-up-transfers.md)
 - [Budgets that another member can spend](member-budgets.md)
+- [Ten thousand members, most without a node](members-without-nodes.md)
 - [Freezes and suspensions](freeze-and-suspend.md)
 - [The queue, offsetting and payment versus payment](queue-and-offsetting.md)
 - [The order of leaders](leader-order.md)

@@ -273,3 +273,15 @@ The other cases ran once, for 8 to 15 s. Refusals were not repeated. No run had 
 | 10,000 batches/s | 98 / 167; none refused | p99 200: met |
 | 20,000 batches/s | 13,800 a second; 155 / 3,295. The slowest machines are saturated. | p99 200: **missed** |
 | The leader is killed; frozen | Longest wait 160; 434 | 200: met; 350: **missed** |
+
+## ab09804 against 0.4.0
+
+Three alternating runs on one idle machine with 32 AMD EPYC cores without IFMA. Four voters with `--sites 4` unless stated; p50 / p99 in ms.
+
+| Load | 0.4.0 | ab09804 |
+|---|---|---|
+| 100,000 batches/s of ten, 5 s: receipts each second; p99 | 44,032, 44,664, 43,713; 1,639, 1,765, 2,572 | 98,161, 97,835, 98,137; 257, 285, 289 |
+| 150,000 of ten | 24,178, 41,072, 37,677 | 107,335, 116,877, 107,946; the generator was 600 ms late |
+| Gateway, 10,000 messages/s, 8 s | 2,643, 2,583, 2,533 a second; over half unanswered | All; 97 / 645, 101 / 526, 101 / 633 |
+| Gateway, 1,500 messages/s; a direct client has 74 / 80 | 257 / 338, 262 / 334, 266 / 327 | 98 / 306, 96 / 319, 96 / 250 |
+| Peak load, 31 voters, `--sites 5`: p99 | 95, 110, 101 | 95, 100, 97 |

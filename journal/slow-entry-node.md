@@ -34,11 +34,22 @@ of the slow node's bank, against the median bank's, from 3 s after the fault.
 
 Through a gateway at 500 payments/s, whose batches form a chain, p99 was 338 and 328 ms in the first two seconds of the stalls, and then 131 to 155 (one run).
 
+## Busy banks
+
+One node gives another member about 3,000 batches a second, and the largest bank sends 37,000. The first budget counted only bytes, so single payments exceeded that rate and queued at the substitute.
+
+| Change | Why |
+|---|---|
+| Up to 32 substitutes, each with a rate and a window of 64 to 512 open batches; the quickest first | The window bounds what a slow or lying node gets. Suspending slow nodes was dropped on paper: after a stall of the cluster, the first to answer looks slow. |
+| A comparison ends once a copy has overtaken two open batches | A stopped node gives no latencies. In the unit test the move takes under 0.5 s. It waits twice the copy's latency, or the end of a stall would look the same. |
+| Each move soon after a return lasts twice as long | A node can be quick for copies, and slow under the whole load. |
+| Open batches count as samples, and follow a move as copies; more candidates are pinged at once | [Question 7](where-time-goes.md#question-7) showed 3 s without these. |
+
+The first three were measured only together, and with more load threads: p99 at 150,000 batches/s went from 5,100 to 567 ms, on other machines.
+
 ## What is left
 
-- **The move takes about 1.5 s,** and the figures above leave that out.
-- **A bank above 2 MB/s,** about 3,500 batches/s of ten transfers, moves only a part, because one node gives another member's clients 20 Mbit/s.
-  On 31 machines, a bank with 10,000 batches/s whose node was in a replay reached 4,300 a second at the next node, with refusals. It needs several substitutes at once.
+- **A chain moves to one node only,** because the others lack its predecessors. So a gateway moves at most 2,500 payments a second.
 - A liar can pass a comparison and then withhold batches. That costs one hedge delay, and the next rival is another voter.
 - A node that is slow only to send is not found, because the copy then speeds up the original.
 - The Python client does not compare nodes, and hedges of large batches are unchanged.

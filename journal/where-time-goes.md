@@ -169,10 +169,44 @@ The rates hold, but p99 is above 200 ms and above Jolteon's. The first second st
 One client thread ends near 28,000 batches/s, so the largest bank's tail in question 6 may have been its load process. Busy banks now get several clients, and a client spreads over several substitutes.
 On one machine, loopback clients bypass the budgets that limit a substitute, and 31 nodes at these rates do not fit. Which banks are slow now, and why, at the two target rates, with a site paused, and with 44% from one bank?
 
+### Result (ms)
+
+Commit 1b9b188, one run each of 10 to 20 s. The median machine had 0.4 to 0.6 cores of steal, and the worst 3.2 to 4.6. No run had a violation or an unanswered batch.
+
+| Offered batches/s | 150,000 of one | 100,000 of ten | 120,000 of one, a site paused for 4 s | 120,000 of one, 44% from one bank |
+|---|---|---|---|---|
+| p50 / p99, against the limit of 63 | 110 / 567 | 274 / 4,395 | 169 / 1,809 | 118 / 401 |
+| Refused; the longest wait | 0; 2,888 | 3.9%; 7,365 | 1.2%; 4,098 | 0; 849 |
+| p99 of the median bank | 177 | 1,221 | 524 | 144 |
+| A typical batch: outbox, proposal, data, execution, prepare, sync, commit | 0, 46, 2, 1, 19, 5, 22 | 2, 114, 5, 2, 40, 10, 34 | 0, 71, 2, 1, 35, 6, 32 | 0, 49, 3, 2, 19, 4, 23 |
+| The median block commits at half / 90% / the last of the machines | 64 / 68 / never | 72 / 84 / never | 83 / 140 / 360 | 65 / 69 / 96 |
+| The median machine's cores: working, stolen, idle | 3.3, 0.4, 3.9 | 3.5, 0.6, 3.8 | 2.5, 0.4, 4.9 | 2.8, 0.6, 4.1 |
+| Mbit/s, median / busiest; disk busy, median | 188 / 746; 23% | 420 / 782; 31% | 177 / 391; 14% | 139 / 737; 23% |
+
+- **At 150,000, two thirds of the slowest 1% are the largest bank's.** Its machine lost 2.8 cores, and its load process started calls up to 213 ms late (p99). No choice of nodes helps a client that lacks a core.
+- A bank whose node replayed for the whole run had a p99 of 125 to 185 from its fifth second on. Its first three seconds had 2 to 3 s, because its client had no latencies yet to compare.
+- **At 100,000 the leader's host lost 2 to 3.4 cores from the eighth second on.** It made 22 to 33 blocks a second instead of 60 to 75, every bank's p50 rose from 113 to 470, and it kept its term.
+- With a site paused, the batches that were open at its nodes all went to one further node, and five silent candidates were pinged in turn. Those banks waited 3 s.
+
 ## Question 8
 
 Trees are to replace the relays only if they are quicker at 151 voters under churn, and repair f silent voters. The simulator says so, but its cost of a packet is fitted, and 151 real nodes
 need about 100 cores at peak load. Does that hold on 151 machines of 2 cores at five sites, in runs that alternate with 0.4.0?
+
+### Result (p50 / p99 in ms)
+
+Commit 763b0a5 with 25 hubs, at 2,000 batches/s for 20 s; each site has consecutive member indexes. Churn is an exclusion every 3 s and a readmission between two, so twice as many epochs as in [scale.md](scale.md).
+In each churn run one voter started 10 s late, checked seven epochs, and had recovered within 1.5 s. No run had a violation or an unanswered batch.
+
+| | Trees | 0.4.0 |
+|---|---|---|
+| Churn, two rounds | 175 / 406, 193 / 532 | 206 / 474, 206 / 435 |
+| p99 of the first second; of the rest | 737, 737; 326, 522 | 315, 313; 477, 438 |
+| The busiest node's Mbit/s; the median node's cores | 42, 40; 0.38 | 90, 95; 0.17 |
+| 37 voters frozen after 8 s, with half of the load: p99; the longest wait; view changes | 715; 1,151; 12 | 2,425; 3,312; 6 |
+
+A typical batch with trees took 67 to its proposal, 46 to prepare, 5 to sync and 46 to commit. Blocks committed at half / 90% / the last of the machines after 120 / 128 / 350.
+**That is no win under churn.** Trees lost in the first second, and at changes of the table that no fault had caused. With frozen voters they made 18 repairs in 10 s, and never settled.
 
 ## What stands in the way
 

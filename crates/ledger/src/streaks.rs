@@ -1,12 +1,13 @@
 //! Each bank's last batches, as far as they name one signer. A signer that knows its own batches can so make
 //! sure that its history check has missed no other. Rule: docs/formats.md#streaks. Test: tests/streaks.rs.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{BankId, Batch, Error, ErrorCode, Hash};
+use meridel_types::{Batch, Error, ErrorCode, Hash};
 
-use crate::hashed::{Hashed, StatePart};
+use crate::{
+    hashed::{Hashed, StatePart},
+    shared_tree::SharedMap,
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Streak {
@@ -19,11 +20,11 @@ struct Streak {
 
 /// By debtor. A bank without a batch under version 4 has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Streaks(BTreeMap<BankId, Streak>);
+pub(crate) struct Streaks(SharedMap<Streak>);
 
 impl StatePart for Streaks {
     fn compute_hash(&self) -> Hash {
-        Hash::digest_value("meridel/streaks/1", self)
+        Hash::digest_value("meridel/streaks/1", &self.0.compute_root())
     }
 }
 
@@ -31,7 +32,7 @@ impl Hashed<Streaks> {
     /// Whether `batch` has the signer of each of the debtor's batches that its history check lacks.
     pub fn covers_check(&self, batch: &Batch) -> bool {
         let (Some(signer), Some(check)) = (batch.signer, batch.history_check) else { return false };
-        self.0.get(&batch.debtor).is_none_or(|streak| {
+        self.0.get(batch.debtor).is_none_or(|streak| {
             check.ledger_size >= if streak.signer_id == Some(signer.id) { streak.start } else { streak.end }
         })
     }
@@ -47,7 +48,7 @@ impl Hashed<Streaks> {
 
     pub fn record_batch(&mut self, batch: &Batch, position: u64) {
         let (signer_id, streak) =
-            (batch.signer.map(|signer| signer.id), self.edit_value().0.entry(batch.debtor).or_default());
+            (batch.signer.map(|signer| signer.id), self.edit_value().0.edit_value(batch.debtor));
         let start = if signer_id == streak.signer_id { streak.start } else { streak.end };
         *streak = Streak { signer_id, start, end: position + 1 };
     }
