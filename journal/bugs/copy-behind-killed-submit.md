@@ -12,6 +12,8 @@
 
 A signature below an indexed revocation now counts as absent wherever it is read. Before, only the withdrawn payment's own was removed, so a payment behind any other revoked one waited for its expiry too.
 
+The first version also revoked, every 32 s, for a copy behind a transfer in the ledger's queue. A model tester found that; the check now says whether a revocation can end the wait.
+
 **Cost.** The payments in flight are signed once more. A second `meridel submit` under another id still exits 5 until the expiry; repeating the first command ends that.
 
-**Test.** `copy_behind_a_killed_command_revokes_its_signature_and_settles`.
+**Tests.** `copy_behind_a_killed_command_revokes_its_signature_and_settles` and `copy_behind_a_queued_transfer_revokes_nothing`.

@@ -103,6 +103,8 @@ pub(crate) struct Hold {
     pub is_behind_barrier: bool,
     /// Whether it waits for the record of its withdrawal.
     pub is_withdrawing: bool,
+    /// Whether it waits for a signed copy that the gateway does not send.
+    pub is_revocable: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -769,7 +771,7 @@ impl Queue {
                 slot.due_since = hold.is_behind_barrier.then(|| slot.due_since.unwrap_or_else(Instant::now));
             });
             self.set_reason(checked.sequence, format!("held: {cause}"), earliest_ms);
-            self.update_foreign_wait(checked.sequence, hold.restarts_expiry && hold.blocker.is_none());
+            self.update_foreign_wait(checked.sequence, hold.is_revocable);
             // An earlier payment gives way only to a signed copy. If that has ended, each would wait for the other.
             if let Some(blocker) = hold.blocker.filter(|&blocker| blocker < checked.sequence)
                 && self.blockers.contains(&(checked.sequence, blocker))
@@ -933,6 +935,7 @@ mod tests {
             restarts_expiry: !is_behind_barrier,
             is_behind_barrier,
             is_withdrawing: false,
+            is_revocable: false,
         }
     }
 

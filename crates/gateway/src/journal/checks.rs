@@ -87,7 +87,12 @@ pub(crate) enum Delay {
     /// Its window has not begun.
     Early(Rejection),
     /// Another message with the same payment has no result. `sequence` is that of the gateway's.
-    Behind { cause: String, sequence: Option<u64> },
+    Behind {
+        cause: String,
+        sequence: Option<u64>,
+        /// Whether that is a signed copy which the gateway does not send, so that a revocation ends the wait.
+        is_revocable: bool,
+    },
     /// Like `Behind`, and this check has ended the suspension of the payment `blocker`.
     BehindResumed { blocker: u64 },
     /// The gateway's payment was withdrawn since the start of the round.
@@ -156,7 +161,8 @@ impl Journal {
 
 fn wait_behind(cause: String, status: Status) -> Verdict {
     let sequence = if let Status::Open { sequence, .. } = status { sequence } else { None };
-    Verdict::Wait(Delay::Behind { cause, sequence })
+    let is_revocable = matches!(status, Status::Open { sequence: None, .. });
+    Verdict::Wait(Delay::Behind { cause, sequence, is_revocable })
 }
 
 /// Returns `None` for a new payment.
@@ -303,7 +309,7 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
         }
         Some(Stage::Decided(Decision::Refusal(_))) => {
             let cause = format!("the gateway is recording its refusal of batch {:?}", message.batch_id);
-            return wait(Delay::Behind { cause, sequence: accepted_sequence });
+            return wait(Delay::Behind { cause, sequence: accepted_sequence, is_revocable: false });
         }
         Some(Stage::Suspended) if sequence.is_some() => return wait(Delay::Suspended),
         Some(Stage::Suspended | Stage::Payable) | None => {}
@@ -325,7 +331,7 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
                     "batch {:?} was withdrawn, but a signed copy or correction with its transfers may still settle",
                     message.batch_id
                 );
-                Verdict::Wait(Delay::Behind { cause, sequence: None })
+                Verdict::Wait(Delay::Behind { cause, sequence: None, is_revocable: true })
             }
             false => Verdict::Refuse(Refusal::from_withdrawal()),
         },
@@ -367,7 +373,7 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
             || has_due_predecessor(records, attempt, accepted_sequence)?)
     {
         let cause = format!("batch {:?} {status} in the gateway", message.batch_id);
-        return wait(Delay::Behind { cause, sequence: Some(accepted_sequence) });
+        return wait(Delay::Behind { cause, sequence: Some(accepted_sequence), is_revocable: false });
     }
     let has_claim = sequence.is_some() || copies.iter().any(|copy| copy.claim.signed_hash == signed_hash);
     let (first_policy, first_hash) = copies.first().map_or((payment.similar_policy, signed_hash), |copy| {

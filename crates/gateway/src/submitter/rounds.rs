@@ -62,10 +62,10 @@ fn find_hold<'a>(
     let (time_ms, earliest_ms) = (attempt.ledger.time_ms, attempt.payment.window.get_earliest_ms());
     let (until_ms, blocker, cause) = match verdict {
         Verdict::Wait(Delay::Early(rejection)) => (earliest_ms, None, rejection.message.as_str()),
-        Verdict::Wait(Delay::Behind { cause, sequence: None }) => {
+        Verdict::Wait(Delay::Behind { cause, sequence: None, .. }) => {
             (time_ms + SUBMIT_POLL_INTERVAL_MS, None, &**cause)
         }
-        Verdict::Wait(Delay::Behind { cause, sequence }) => (u64::MAX, *sequence, &**cause),
+        Verdict::Wait(Delay::Behind { cause, sequence, .. }) => (u64::MAX, *sequence, &**cause),
         Verdict::Wait(Delay::Suspended) => (u64::MAX, None, SUSPENSION_CAUSE),
         Verdict::Wait(Delay::WithdrawalRequested) => (u64::MAX, None, WITHDRAWAL_CAUSE),
         Verdict::Wait(Delay::NoKey { .. }) if is_behind_barrier => (u64::MAX, None, BARRIER_CAUSE),
@@ -76,7 +76,11 @@ fn find_hold<'a>(
     let restarts_expiry = matches!(verdict, Verdict::Wait(Delay::Behind { .. }));
     let is_behind_barrier = matches!(verdict, Verdict::Wait(Delay::NoKey { .. }));
     let is_withdrawing = matches!(verdict, Verdict::Wait(Delay::WithdrawalRequested));
-    Some((Hold { until_ms, blocker, restarts_expiry, is_behind_barrier, is_withdrawing }, cause))
+    let is_revocable = matches!(verdict, Verdict::Wait(Delay::Behind { is_revocable: true, .. }));
+    Some((
+        Hold { until_ms, blocker, restarts_expiry, is_behind_barrier, is_withdrawing, is_revocable },
+        cause,
+    ))
 }
 
 impl Submitter {

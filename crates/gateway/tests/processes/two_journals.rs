@@ -94,3 +94,22 @@ fn copy_behind_a_killed_command_revokes_its_signature_and_settles() {
     assert_eq!(cluster.find_refusal_code(abandoned), Some(ErrorCode::StaleHistoryCheck));
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
 }
+
+#[apply(register_test!)]
+fn copy_behind_a_queued_transfer_revokes_nothing() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let unfunded = [(1, 2 * OPENING_BALANCE as u64)];
+    let wait_for_text = |batch_id: &str, text: &str| {
+        wait_until(|| gateway.get_path(&format!("/v1/payments/{batch_id}")).text.contains(text))
+    };
+    assert_eq!(gateway.post_json("queue=true&wait_ms=0", &build_json("queued", &unfunded)).status, 202);
+    wait_for_text("queued", "\"position\":0");
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("copy", &unfunded)).status, 202);
+    wait_for_text("copy", "waits in the queue");
+    cluster.advance_clock(60);
+    // Its round checks the copy again. A revocation would follow within a second.
+    assert_eq!(gateway.post_json("", &build_json("later", &[(0, 1)])).status, 200);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(cluster.get_ledger_size(), 2);
+}

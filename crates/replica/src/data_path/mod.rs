@@ -58,6 +58,8 @@ const NEAR_HANDOFF_SPACING_US: u64 = 4_000;
 const HANDOFF_SPACING_PER_VOTER_US: u64 = 75;
 /// On a local network a handoff costs a hop and a verification, and gains nothing until the own lane is saturated.
 const LOCAL_PENALTY_BYTES: u64 = 512 << 10;
+/// The hop of one handoff delays every later batch of its chain, so a chain may prefer the own lane at any load.
+const CHAIN_PREFERENCE_BYTES: u64 = 128 << 10;
 /// With trees, a hub hands off once its own open batches exceed another lane by this much.
 const OWN_HUB_PREFERENCE_BYTES: u64 = 1 << 10;
 /// Ranks a carrier that stalls or withholds its lane behind a saturated one.
@@ -384,7 +386,8 @@ impl<S: Store> Replica<S> {
             (false, _) => LOCAL_PENALTY_BYTES,
             (true, SizeClass::Small) => {
                 let distance_bytes = compute_distance_bytes(timing.round_trip_us);
-                self.lanes.get_preferred_bytes().min(limits.origin_bytes + distance_bytes)
+                let chain_bytes = u64::from(self.outbox.has_chain()) * CHAIN_PREFERENCE_BYTES;
+                self.lanes.get_preferred_bytes().min(chain_bytes.max(limits.origin_bytes + distance_bytes))
             }
             (true, SizeClass::Large) => 0,
         };

@@ -55,6 +55,24 @@ fn a_chain_over_many_lanes_runs_as_fast_as_unchained_batches() -> TestResult {
 }
 
 #[test]
+fn a_steady_chain_stays_in_a_lane_whose_uplink_has_no_queue() -> TestResult {
+    let mut cluster = LoadOptions { voter_count: 4, ..LoadOptions::default() }.build_cluster();
+    cluster.start_and_warm_up()?;
+    let (mut operations, mut ramp_count) = (Vec::new(), 0);
+    for index in 0..3_000 {
+        operations.push(cluster.submit_once(0, build_link(&cluster, index, true)));
+        cluster.run_for(667)?;
+        if index == 1_500 {
+            ramp_count = cluster.get_counter(0, "handoffs");
+        }
+    }
+    cluster.wait_for_receipts(&operations, SECOND_US)?;
+    assert_order(&cluster, &operations);
+    assert_eq!(cluster.get_counter(0, "handoffs"), ramp_count);
+    Ok(())
+}
+
+#[test]
 fn a_chain_passes_carriers_that_drop_its_links() -> TestResult {
     let (unchained_us, chained_us) =
         (measure_burst_us(false, &[5, 10, 11])?, measure_burst_us(true, &[5, 10, 11])?);

@@ -18,6 +18,10 @@ use crate::{
 
 /// With trees a lane carries the batches of several voters, and blocks are rarer.
 const OPTIMISTIC_HUB_BYTES: u64 = 64 << 10;
+/// A busy lane's advance is a third of what was proposed of it in about this time, so that it covers a round trip.
+const RECENT_US: u64 = 200_000;
+/// Bounds what the leader must send in place of a busy owner that withholds its lane.
+const MAX_BUSY_OPTIMISTIC_BYTES: u64 = 64 << 10;
 /// A lane is not prompt once its acknowledgments take this much longer than a round trip.
 const PROMPT_MARGIN_US: u64 = 40_000;
 const LATE_PENALTY_US: u64 = 250_000;
@@ -46,6 +50,8 @@ struct LaneState {
     prompt_from_us: u64,
     /// When its last range was proposed, and that range's length. A large batch uses up the credit for some time.
     last_range: (u64, u64),
+    /// The lengths of its ranges up to the last one, faded over `RECENT_US`.
+    recent_bytes: u64,
 }
 
 /// The limits of one block.
@@ -71,6 +77,14 @@ pub(crate) struct Cutter {
 }
 
 impl LaneState {
+    fn compute_recent_bytes(&self, now_us: u64) -> u64 {
+        self.recent_bytes * RECENT_US.saturating_sub(now_us.saturating_sub(self.last_range.0)) / RECENT_US
+    }
+
+    fn record_range(&mut self, length: u64, now_us: u64) {
+        (self.recent_bytes, self.last_range) = (self.compute_recent_bytes(now_us) + length, (now_us, length));
+    }
+
     fn compute_quorum_end(
         &mut self,
         lane: &Lane,
@@ -207,10 +221,11 @@ impl Cutter {
             SizeClass::Small if timing.now_us >= state.prompt_from_us => {
                 // A credit at its least shows full links, on which a pull only adds a copy.
                 let hub_bytes = hub_count.map_or(0, |_| OPTIMISTIC_HUB_BYTES);
+                let busy_bytes = MAX_BUSY_OPTIMISTIC_BYTES.min(state.compute_recent_bytes(timing.now_us) / 3);
                 quorum_end
                     + limits
                         .optimistic_bytes
-                        .max(hub_bytes)
+                        .max(hub_bytes.max(busy_bytes))
                         .min(limits.credit_bytes.saturating_sub(super::MIN_CREDIT_BYTES))
             }
             // A liar that omits this lane's acknowledgments and one voter that lags would otherwise stop it.
@@ -275,7 +290,7 @@ impl Cutter {
                 checksum: compute_checksum(&last.hash, &salt.0),
             };
             free_bytes = free_bytes.saturating_sub(range.length);
-            self.states.entry(id).or_default().last_range = (timing.now_us, range.length);
+            self.states.entry(id).or_default().record_range(range.length, timing.now_us);
             let batches = records.into_iter().map(|record| record.batch.clone()).collect();
             contents.push(RangeContent { range, batches, is_held: true });
         }

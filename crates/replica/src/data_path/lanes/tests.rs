@@ -399,6 +399,16 @@ fn a_cut_names_what_a_quorum_holds_and_a_little_more_of_a_prompt_small_lane() {
 }
 
 #[test]
+fn a_busy_lanes_advance_follows_its_own_ranges_up_to_a_limit() {
+    let (lanes, mut cutter) = build_leader("abcdefghijklmnopqrstuvwxyz", 150, ["", ""]);
+    // No range is ordered, so each cut starts at the same batch.
+    let mut count_batches =
+        || join_cut_ids(&cutter.select_ranges(&lanes, [].iter(), &SALT, &LIMITS, &build_timing(0))).len();
+    let counts: [usize; 20] = std::array::from_fn(|_| count_batches());
+    assert!(counts.is_sorted() && counts[..4] == [4; 4] && (16..20).contains(&counts[19]), "{counts:?}");
+}
+
+#[test]
 fn a_cut_exceeds_the_credit_and_the_block_size_by_at_most_one_batch() {
     let size = build_data(&build_batches("a", 1)).bytes.len() as u64;
     // The credit, the unprepared bytes of the lane, the block size, and the expected batches.

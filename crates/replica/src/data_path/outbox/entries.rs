@@ -125,6 +125,10 @@ impl Entries {
         self.entries.get_count()
     }
 
+    pub fn has_dependencies(&self) -> bool {
+        !self.dependencies.is_empty()
+    }
+
     pub fn find_entry(&self, id: &EntryId) -> Option<&Entry> {
         self.entries.get(&id.content_hash, id.signing_digest)
     }

@@ -269,6 +269,11 @@ impl Outbox {
                 && self.get_byte_count() < 2 * own_bytes)
     }
 
+    /// Whether any batch waits for the commit of its predecessor.
+    pub fn has_chain(&self) -> bool {
+        self.entries.has_dependencies()
+    }
+
     fn has_successors(&self, batch: &SignedBatch) -> bool {
         self.entries.list_successors(batch.get_id_key()).next().is_some()
     }
