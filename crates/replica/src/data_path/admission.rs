@@ -109,7 +109,8 @@ impl<S: Store> Replica<S> {
 
     /// Without lanes, batches wait unverified until this node leads, in case its view is about to begin.
     pub(crate) fn handle_handoff(&mut self, sender: BankId, batches: &[SignedBatch]) -> Disposition {
-        if !self.has_lanes() && !self.is_leader() {
+        // The table that makes this node a hub may still be on its way.
+        if (!self.has_lanes() && !self.is_leader()) || (self.lanes.is_active() && !self.owns_lanes()) {
             return Disposition::Deferred;
         }
         if self.lanes.is_active() {

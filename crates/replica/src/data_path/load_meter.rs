@@ -19,6 +19,8 @@ const ALLOWANCE_US: u64 = 150_000;
 const SLOW_ORIGIN_BYTES: u64 = 512 << 10;
 const USUAL_ROUND_TRIP_US: u64 = 40_000;
 const MAX_EXCESS_ROUND_TRIP_US: u64 = 120_000;
+/// A leaf has no small lane, and its site has few hubs.
+const MIN_HUB_ALLOWANCE_BYTES: u64 = 24 << 10;
 pub(crate) const MIN_OPTIMISTIC_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +78,8 @@ impl LoadMeter {
             max_credit_bytes: quorums.compute_max_credit_bytes(self.compute_bytes(CREDIT_US)),
             optimistic_bytes: MIN_OPTIMISTIC_BYTES.max(compute_lane_bytes(OPTIMISTIC_US)),
             origin_bytes: self.compute_bytes(ORIGIN_US).saturating_sub(SLOW_ORIGIN_BYTES),
-            allowance_bytes: compute_lane_bytes(ALLOWANCE_US),
+            allowance_bytes: compute_lane_bytes(ALLOWANCE_US)
+                .max(quorums.hub_count.map_or(0, |_| MIN_HUB_ALLOWANCE_BYTES)),
             are_links_fast: self.compute_bytes(ORIGIN_US) > SLOW_ORIGIN_BYTES,
             idle_window_bytes: 0,
         }

@@ -235,7 +235,9 @@ impl<S: Store> Replica<S> {
         }
         if let Some(voter) = self.find_voter(sender) {
             self.lanes.record_status(voter, status, now_us);
-            self.outbox.record_status(sender, status.lanes.unwrap_or_default(), status.echo_us, now_us);
+            // A leaf gets no later status, so this one must cover the handoffs that were placed as their packet left.
+            let covered_us = status.echo_us.saturating_add(self.overlay.get_parent().is_some().into());
+            self.outbox.record_status(sender, status.lanes.unwrap_or_default(), covered_us, now_us);
         }
     }
 
@@ -414,8 +416,9 @@ impl<S: Store> Replica<S> {
                 && !self.pacemaker.is_silent(bank)
             {
                 let lane = LaneId::new(voter, class);
-                let is_unreliable =
-                    self.packets.is_stalling(bank, timing.now_us) || self.pulls.is_withheld(lane);
+                // A leaf gets every small range from its parent, and only occasional packets from a hub.
+                let is_unreliable = self.overlay.get_parent().is_none()
+                    && (self.packets.is_stalling(bank, timing.now_us) || self.pulls.is_withheld(lane));
                 let lane_bytes = self.lanes.count_unresolved_bytes(lane)
                     + penalty_bytes
                     + u64::from(is_unreliable) * UNRELIABLE_PENALTY_BYTES
@@ -499,6 +502,13 @@ impl<S: Store> Replica<S> {
                     }
                 }
                 self.fill_own_lane(class);
+            }
+        }
+        // A hub's grant grows with commits, and a leaf learns that only from a reply.
+        if self.overlay.get_parent().is_some() && self.outbox.has_backlog(SizeClass::Small) {
+            let spacing_us = self.compute_spacing_us();
+            for bank in self.overlay.get_other_hubs(&[]).iter().filter(|bank| self.peers.is_near(**bank)) {
+                self.packets.request_reply(*bank, spacing_us);
             }
         }
     }

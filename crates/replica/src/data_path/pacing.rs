@@ -185,7 +185,9 @@ impl Pacing {
     fn choose_tree_interval_us(&self, timing: &Timing) -> u64 {
         let min_us = self.compute_min_interval_us();
         let work_us = self.smoothed_prepare_us.saturating_sub(timing.round_trip_us);
-        let queue_us = self.smoothed_link_queue_us.saturating_sub(TARGET_LINK_QUEUE_US);
+        // The smoothed queue follows only with certificates, which a sudden load delays.
+        let current_us = (timing.inbound_queue_us + timing.outbound_queue_us) / 2;
+        let queue_us = self.smoothed_link_queue_us.max(current_us).saturating_sub(TARGET_LINK_QUEUE_US);
         let interval_us = min_us.max(work_us * TREE_INTERVAL_PERCENT / 100) + TREE_QUEUE_FACTOR * queue_us;
         interval_us.min(MIN_TREE_INTERVAL_LIMIT_US.max(MAX_TREE_INTERVAL_FACTOR * min_us))
     }

@@ -29,6 +29,8 @@ const MIN_WINDOW_BYTES: u64 = 1 << 10;
 const MIN_TOTAL_BYTES: u64 = 30 << 10;
 /// By class, the first windows of all lanes together, so that a link gets the same burst however many voters there are.
 const INITIAL_TOTAL_BYTES: [u64; 2] = [128 << 10, 32 << 10];
+/// With trees, an acknowledgment waits for rarer packets, and a hub's link carries each block several times anyway.
+const TREE_WINDOW_FACTOR: u64 = 3;
 /// Beyond its window, a slow peer gets what blocks have named, up to this many windows.
 const MAX_WINDOWS_IN_FLIGHT: u64 = 4;
 const MIN_IN_FLIGHT_BYTES: u64 = 64 << 10;
@@ -95,8 +97,10 @@ pub(super) struct Sender {
 
 impl Sender {
     pub fn new(class: SizeClass, start: u64, own_index: usize, quorums: Quorums) -> Self {
+        let factor =
+            if quorums.hub_count.is_some() && class == SizeClass::Small { TREE_WINDOW_FACTOR } else { 1 };
         let [min_bytes, initial_bytes] = [MIN_TOTAL_BYTES, INITIAL_TOTAL_BYTES[class as usize]]
-            .map(|total_bytes| MIN_WINDOW_BYTES.max(total_bytes / quorums.count_owners() as u64));
+            .map(|total_bytes| MIN_WINDOW_BYTES.max(factor * total_bytes / quorums.count_owners() as u64));
         Self {
             class,
             bytes: Vec::new(),
