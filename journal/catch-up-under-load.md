@@ -57,8 +57,7 @@ In the first of those the drill killed another voter, saw no new receipt for 130
 | 130 to 140, **before** the kill at 138 | 2,000 | Two nodes return 200,000 errors each. The view stays. |
 | 140 to 164 | 700 to 43,000 | The three intact ones have the same size and view, and get few requests. A certificate has the paused voter's vote. |
 
-So consensus worked in that run, and the kill was not the trigger. The errors' code was not recorded. Two guesses are untested: the allowance for unsettled
-transfers, which the load's repeated UETRs nearly use up at this rate, and the generator, which was at its limit and repeats every refused batch. Neither history check finished.
+So consensus worked in that run, and the kill was not the trigger. [The generator had collapsed](bugs/generator-collapse.md). Neither history check finished.
 A pause of 60 s at 30,000 a second passed, and the node voted after 26 s.
 
 ## What failed

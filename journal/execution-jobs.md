@@ -64,6 +64,30 @@ The first version indexed a page eight times for each transfer, and `apply_trans
 - **Merkle nodes in parallel** were not built. They are 0.11 to 0.16 us of a job's 3.5.
 - The prototype found no gain from hash tables for the outbox and the waiters. They gained 1.2 us once the thread's other work had gone.
 
+## Prefetches, and replay
+
+All figures are single runs on a busy machine.
+
+| Change | Gain |
+|---|---|
+| Screening prefetches the next batches, and makes one pass for each layer; execution prefetches too | A live voter's executor took 4.3 us for each batch instead of 5.0, at 40,000/s. That is within the spread between runs. |
+| Replay compares its entries with the certified ones, and reuses their hashes | 2.9 us instead of 3.1 at a voter that mostly replays, with the row above |
+| The two accounts of a transfer are found without `array::map` | `measure_blocks`: 4.36 us instead of 4.42. The profile had promised 0.5. |
+
+What remains of 4.4 us for ten transfers: screening 1.0, SHA-256 0.9, accounts 0.5, encoding 0.5. A voter that was stopped for 82% of the time still replayed all of 40,000 batches/s, and the others kept a p99 of 157 to 178 ms.
+
+**Why a bank was slow at 37,000 batches/s.** An own batch costs its node's ordering thread 3.7 us more, with a flat profile. It costs the client's thread 27 to 36 us, so one client ends near 28,000 ([the bug](bugs/generator-collapse.md)).
+
+**Why seven voters were starved at 0.4 cores each.** At a load average of 100 their threads waited for a core 5 to 48 times as long as they ran. They were not idle.
+
+## A slow leader
+
+In a run of 31 machines at 100,000 batches/s of ten, p50 rose from 113 to 470 ms at second 8. The leader's host had begun to lose 2 to 3.4 of its 8 cores. It made 22 to 33 full blocks a second instead of 60 to 75,
+missed no timeout, and kept its term of 30 s. Its executor ran or waited for a core for 75% of the time, not counting what the host took, and a healthy voter's for 40%. The stores' writes tripled in the same seconds, at healthy nodes too, and were not the cause.
+
+Such a leader now resigns (docs/protocol.md#slow-leaders). Five real voters carried 40,000 batches/s, and from second 3 on the leader's process was stopped for 8 ms of each 12.
+An earlier build then stayed at a p50 of 154 to 175 ms. With the rule the leader resigned in the second of these seconds, and p50 returned to 95 to 98. That is one pair of runs, on a RAM disk and a busy machine.
+
 ## Tests of late results
 
 | What can go wrong | Test |

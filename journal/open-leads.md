@@ -22,4 +22,3 @@ Model testers of the fixes for 0.5.0 saw each of these once:
 Later work left these, without a test:
 
 - A held return once had no report (404) on its tenth day. 126 repeats were correct.
-- On a machine with a load average of 70, seven voters carried about half of 30,000 batches/s with 0.4 cores each. With priority they carried all.

@@ -213,6 +213,6 @@ A typical batch with trees took 67 to its proposal, 46 to prepare, 5 to sync and
 1. **A busy bank on a slow node.** A quorum commits a block in 75 to 86 ms, whatever the last machines do. But at 150,000 the largest bank had a p99 of 10 s and six others of 1.7 to 3.9 s, against 0.5 s for the median bank.
    A client moves at most a few thousand batches a second to one other node ([slow-entry-node.md](slow-entry-node.md)), and these banks send up to 37,000. Why each of them was slow has not been traced.
 2. **Voters that stay behind.** The slowest replayed 77% and 99% of the two runs' entries, and never voted for long. With a tenth of the machines that slow, the quorum has little slack, and the prepare stage takes 26 to 35 ms instead of 15.
-3. **The cold start.** Windows need about a second to reach these rates. `fast_links` shortens that in the simulator, and has not run here.
+3. **The cold start.** Windows need about a second to reach these rates. [A probe of the links](windows-follow-load.md#a-probe-while-the-ledger-is-idle) now shortens that.
 4. **The way to a block** takes 55 to 65 ms for a typical batch, against 30. The leader executes one block at a time, and the largest bank still hands off over half of its batches.
 5. Threads wait for a core for 30 to 65% as long as they run, on machines that are almost half idle. Scheduler hints gained nothing on one machine ([node-stages.md](node-stages.md)).

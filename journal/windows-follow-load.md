@@ -45,9 +45,22 @@ A tolerant ramp takes the greater of the sample and its moving average, and belo
 | Ramp | p99 of two seeds; refused | Cost |
 |---|---|---|
 | Strict | 918-1,084; 2,238-2,826 | |
-| **Tolerant once the ledger carries 20 Mbit/s** (the default) | 875-885; 1,579-1,776 | None found |
-| **Always tolerant** (`fast_links`) | 378-423; 51-69 | 8 kB batches on 10 Mbit/s: p50 1,606-2,018 instead of about 1,500 |
+| Tolerant once the ledger carries 20 Mbit/s | 875-885; 1,579-1,776 | None found |
+| Always tolerant (a setting, since removed) | 378-423; 51-69 | 8 kB batches on 10 Mbit/s: p50 1,606-2,018 instead of about 1,500 |
 | Tolerant until a delay of twice the target | 383-420; 51-69 | None on 10 Mbit/s. On 100 Mbit/s one bank's burst overshot: 964 ms instead of 624, and `a_chain_passes_carriers_that_drop_its_links` failed. Holding a round trip after each ramp did not cure that. |
 | The same, with the average multiplied at each ramp | 930-942 (one seed) | That test still failed |
 
-**What stands in the way.** The first samples cannot tell 5 ms of a busy host from 5 ms of a 100 Mbit/s link, and the first 200 ms decide the backlog. A probe of the link while the ledger is idle could; it was not tried. `fast_links` has not run on separate machines.
+The first samples cannot tell 5 ms of a busy host from 5 ms of a 100 Mbit/s link, and the first 200 ms decide the backlog.
+
+## A probe while the ledger is idle
+
+Noise can only make a link look slower, so padding that arrives quickly is a proof (docs/protocol.md#fast-links). With it the ramp is tolerant, and the windows start large. The command above, simulated, with the probe's first version:
+
+| Hosts | Before: p50 / p99; refused | With the setting | With the probe |
+|---|---|---|---|
+| Quiet | 84 / 240 | | 84 / 140 |
+| Busy | 180 / 885; 1,776 | 152 / 379; 51 | 141 / 260 and 151 / 302; none |
+
+- **A proof can be stale.** If all links fall from 2,000 to 10 Mbit/s and an overload follows, the first second commits only 211 batches, and the longest wait is 3.7 s. No view ends.
+- **Padding for every voter flooded a slow one's downlink.** A file on 1 Mbit/s took 56 to 100 s instead of 21. A late recipient now gets no more, an attempt yields to work, and each failure delays the next eightfold.
+  My first guess, an inflated baseline of the delays, was wrong.

@@ -43,6 +43,8 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::Site(_)
         | Message::Overlay(_)
         | Message::LinkProbe(_)
+        | Message::UtilizationRequest
+        | Message::Utilization { .. }
         | Message::Staging(_)
         | Message::Status(_)
         | Message::LaneData(_)

@@ -337,6 +337,8 @@ impl<S: Store> Replica<S> {
             Message::Overlay(message) => return Ok(self.handle_overlay_message(sender, message)),
             Message::Status(status) => self.handle_status(sender, status),
             Message::LinkProbe(probe) => self.handle_link_probe(sender, probe),
+            Message::UtilizationRequest => self.handle_utilization_request(sender),
+            Message::Utilization { percent } => self.handle_utilization(sender, *percent),
             Message::LaneData(data) => self.handle_lane_data(sender, data),
             Message::LaneReference(reference) => self.handle_lane_reference(sender, reference),
             Message::ChunkRequest(request) => self.handle_chunk_request(sender, request),

@@ -110,6 +110,7 @@ pub(crate) struct ViewState {
     /// The leader's last block, and when it proposed it.
     pub last_proposal: Option<(BlockKey, u64)>,
     pub cut_budget: CutBudget,
+    pub speeds: crate::execution::SpeedComparison,
     /// The last prepare vote that only the leader has seen.
     pub unpublished_vote: Option<Vote>,
     pub block_budget: BlockBudget,
@@ -141,6 +142,7 @@ impl ViewState {
             next_recheck_us: 0,
             last_proposal: None,
             cut_budget: CutBudget::default(),
+            speeds: Default::default(),
             unpublished_vote: None,
             block_budget: BlockBudget::default(),
             follows_timely_view: false,

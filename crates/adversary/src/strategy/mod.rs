@@ -454,7 +454,10 @@ impl MessageKind {
             Message::Site(_) => Self::Site,
             Message::Cut(_) | Message::CutPreview(_) => Self::Cut,
             Message::ChildCut(_) => Self::ChildCut,
-            Message::Status(_) | Message::LinkProbe(_) => Self::Status,
+            Message::Status(_)
+            | Message::LinkProbe(_)
+            | Message::UtilizationRequest
+            | Message::Utilization { .. } => Self::Status,
             Message::LaneData(_) | Message::LaneReference(_) | Message::Chunks(_) => Self::LaneData,
             Message::Acknowledgments(_) | Message::ChunkRequest(_) => Self::Acknowledgments,
             Message::Handoff { .. } => Self::Handoff,

@@ -10,7 +10,10 @@ use std::{collections::VecDeque, sync::Arc};
 use meridel_consensus::VerifiedJustification;
 use meridel_types::Header;
 
-use super::job::{AssembledBlock, BlockInput, ExecutionJob, ExecutionResult, JobState};
+use super::{
+    job::{AssembledBlock, BlockInput, ExecutionJob, ExecutionResult, JobState},
+    utilization::Utilization,
+};
 use crate::{
     Cut, CutPreview, StoreError,
     ordering::chain::{BlockKey, Chain, compute_block_key},
@@ -64,11 +67,21 @@ struct QueuedJob {
 pub(crate) struct Executor {
     /// The oldest first. Each executes a child of the block of the one before it.
     jobs: VecDeque<QueuedJob>,
+    utilization: Utilization,
 }
 
 impl Executor {
     pub fn is_busy(&self) -> bool {
         !self.jobs.is_empty()
+    }
+
+    /// Runs whenever [`Self::is_busy`] may have changed. Returns true if a window of the measurement has ended.
+    pub fn update_utilization(&mut self, now_us: u64) -> bool {
+        self.utilization.record_state(self.is_busy(), now_us)
+    }
+
+    pub fn get_utilization_percent(&self) -> u8 {
+        self.utilization.get_percent()
     }
 
     /// Returns the cut that the next result is for.

@@ -6,6 +6,7 @@ mod previews;
 mod routing;
 #[cfg(test)]
 mod tests;
+mod utilization;
 
 pub(crate) use executor::{Executor, JobContext, JobOutcome, JobPurpose, ProposalSlot};
 pub(crate) use job::{AssembledBlock, BlockInput};
@@ -13,6 +14,7 @@ pub use job::{ExecutionJob, ExecutionResult};
 use meridel_ledger::{ExecutedBlock, Execution, Ledger};
 use meridel_types::{BatchPart, Entry, Item, LedgerCommitment};
 pub(crate) use previews::Previews;
+pub(crate) use utilization::SpeedComparison;
 
 use crate::{
     BranchIndex, DuplicateTable, Fallible, FatalError, Proposal, TableReader,

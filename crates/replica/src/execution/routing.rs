@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use meridel_types::BankId;
+
 use super::{BlockInput, ExecutionResult, JobContext, JobOutcome, JobPurpose};
-use crate::{Fallible, Output, Replica, Store, jobs::TableJob, ordering::chain::BlockKey};
+use crate::{Fallible, Message, Output, Replica, Store, jobs::TableJob, ordering::chain::BlockKey};
 
 impl<S: Store> Replica<S> {
     /// Returns true if the block has been executed and stored here, or a driver's thread executes it.
@@ -23,8 +25,36 @@ impl<S: Store> Replica<S> {
             return self.finish_execution(result);
         }
         self.count_event("execution_jobs");
+        self.update_utilization();
         self.outputs.push(Output::Execute(TableJob::Block(job).into()));
         Ok(true)
+    }
+
+    fn update_utilization(&mut self) {
+        if self.executor.update_utilization(self.now.monotonic_us)
+            && self.is_leader()
+            && self.view.speeds.record_window(self.executor.get_utilization_percent())
+        {
+            self.send_message(self.get_other_hubs().to_vec(), Message::UtilizationRequest);
+        }
+    }
+
+    pub(crate) fn handle_utilization_request(&mut self, sender: BankId) {
+        if sender == self.view.leader && self.is_following() {
+            self.update_utilization();
+            self.send_to(sender, Message::Utilization { percent: self.executor.get_utilization_percent() });
+        }
+    }
+
+    pub(crate) fn handle_utilization(&mut self, sender: BankId, percent: u8) {
+        let (hubs, was_slow) = (self.get_other_hubs(), self.view.speeds.is_leader_slow());
+        if hubs.contains(&sender) {
+            let hub_count = hubs.len();
+            self.view.speeds.record_report(sender, percent, hub_count);
+        }
+        if !was_slow && self.view.speeds.is_leader_slow() {
+            self.count_event("slow_leader_resignations");
+        }
     }
 
     /// Leaves the freeing of `value`, which holds `byte_count` bytes of batches, to a driver that has threads.
@@ -42,7 +72,9 @@ impl<S: Store> Replica<S> {
             .find_oldest_cut()
             .is_some_and(|(key, cut)| self.pulls.has_cut(key) && self.can_attach_cut(cut));
         let context = JobContext { chain: &self.chain, slot: self.find_proposal_slot(), is_cut_pending };
-        match self.executor.finish_job(result, &context)? {
+        let outcome = self.executor.finish_job(result, &context)?;
+        self.update_utilization();
+        match outcome {
             Some(JobOutcome::Current(JobPurpose::OwnBlock { slot, started_us }, input, block)) => {
                 self.finish_own_block(slot.parent_key, started_us, input, *block)
             }

@@ -388,6 +388,12 @@ pub enum Message {
     ChildCut(Arc<ChildCut>),
     Overlay(Box<OverlayMessage>),
     LinkProbe(Arc<LinkProbe>),
+    /// From a leader whose executor is saturated.
+    UtilizationRequest,
+    /// The share of time in which the sender's executor is busy.
+    Utilization {
+        percent: u8,
+    },
 }
 
 impl From<StagingMessage> for Message {

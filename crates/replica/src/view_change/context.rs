@@ -28,6 +28,8 @@ pub(crate) struct ViewContext {
     /// This node has completed its recovery, and holds every committed entry that it knows of.
     pub is_following: bool,
     pub can_lead: bool,
+    /// This node leads, and executes much more slowly than most voters.
+    pub is_slow_leader: bool,
     pub has_timed_out: bool,
     pub has_waiting_work: bool,
 
@@ -99,6 +101,7 @@ pub(super) mod testing {
             has_pending_block: false,
             is_following: true,
             can_lead: true,
+            is_slow_leader: false,
             has_timed_out: false,
             has_waiting_work: false,
             base_timeout_us: BASE_TIMEOUT_US,

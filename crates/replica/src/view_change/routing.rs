@@ -70,6 +70,7 @@ impl<S: Store> Replica<S> {
             has_pending_block: self.chain.get_blocks().any(|block| block.proposal.header.view == view),
             is_following: self.is_following(),
             can_lead: self.can_lead(),
+            is_slow_leader: self.view.speeds.is_leader_slow(),
             has_timed_out: self.epoch.signer.has_timed_out(),
             has_waiting_work: self.has_waiting_work(),
             base_timeout_us: self.compute_base_timeout_us(),

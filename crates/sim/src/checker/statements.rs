@@ -156,6 +156,8 @@ impl Checker {
             | Message::RepairRequest(_)
             | Message::RepairResponse { .. }
             | Message::LinkProbe(_)
+            | Message::UtilizationRequest
+            | Message::Utilization { .. }
             | Message::HealthReport { .. } => {}
         }
     }
@@ -291,6 +293,8 @@ impl Checker {
             | Message::RepairRequest(_)
             | Message::RepairResponse { .. }
             | Message::LinkProbe(_)
+            | Message::UtilizationRequest
+            | Message::Utilization { .. }
             | Message::HealthReport { .. } => {}
         }
         Ok(None)

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc};
 
 use meridel_replica::{CutPreview, Message};
-use meridel_sim::{Cluster, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US, Violation};
+use meridel_sim::{Cluster, LoadOptions, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US, Violation};
 use meridel_types::{DAY_MS, MotionAction};
 
 use crate::{rules::build_payment, support::*};
@@ -205,5 +205,38 @@ fn only_the_true_preview_replaces_the_job_of_a_cut_and_no_other_does_harm() -> T
         let counts = ["mismatched_cuts", "invalid_blocks"].map(|name| cluster.sum_counter(name));
         assert_eq!((counts, cluster.get_ledger_size(), cluster.get_leader()), ([0, 0], 2, leader));
     }
+    Ok(())
+}
+
+/// Each of the two steps of a job takes up to `leader_delay_ms` at the first leader, and `voter_delay_ms` elsewhere.
+/// Returns the count of resignations, and the median latency in the last second.
+fn run_load_with_job_delays(leader_delay_ms: u64, voter_delay_ms: u64) -> Result<(u64, u64), Violation> {
+    let options = LoadOptions {
+        voter_count: 7,
+        link_mbit_s: None,
+        batches_per_s: 1_000,
+        duration_s: 4,
+        ..LoadOptions::default()
+    };
+    let mut cluster = options.build_cluster();
+    (0..7).for_each(|node| cluster.enable_execution_jobs(node, 1, voter_delay_ms * MILLISECOND_US));
+    cluster.start_and_warm_up()?;
+    cluster.enable_execution_jobs(cluster.get_leader(), 1, leader_delay_ms * MILLISECOND_US);
+    let report = cluster.run_load(&options, |_, _| Ok(()))?;
+    assert_eq!(report.total.receipt_count, report.total.submitted_count, "{report}");
+    Ok((cluster.sum_counter("slow_leader_resignations"), report.seconds[3].submitted.latencies.p50_us))
+}
+
+#[test]
+fn a_leader_that_executes_more_slowly_than_the_voters_resigns() -> TestResult {
+    let (resignation_count, median_us) = run_load_with_job_delays(40, 4)?;
+    assert!(median_us < 100 * MILLISECOND_US, "{median_us} us");
+    assert_eq!(resignation_count, 1);
+    Ok(())
+}
+
+#[test]
+fn no_leader_resigns_if_all_voters_execute_slowly() -> TestResult {
+    assert_eq!(run_load_with_job_delays(40, 40)?.0, 0);
     Ok(())
 }

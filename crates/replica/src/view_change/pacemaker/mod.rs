@@ -453,7 +453,7 @@ impl Pacemaker {
         let leading_us = term_start_us.map_or(0, |since_us| context.now_us - since_us);
         let is_stalled = self.timers.is_view_stalled(context);
         if context.is_leader() {
-            return (!context.can_lead || leading_us > term_us || is_stalled)
+            return (!context.can_lead || context.is_slow_leader || leading_us > term_us || is_stalled)
                 .then_some(ComplaintCause::Resignation);
         }
         if !context.is_following {
