@@ -139,6 +139,7 @@ impl ExtremeValues {
             OverlayMessage::BlockRequest { epoch, held_rank } => {
                 self.mutate_fields(&mut [epoch, &mut held_rank.view, &mut held_rank.height])
             }
+            OverlayMessage::Blame(parent) => *parent = self.context.choose_peer(),
             OverlayMessage::Fallback { epoch, view, .. } => self.mutate_fields(&mut [epoch, view]),
         }
     }

@@ -72,7 +72,7 @@ impl<R: Rng> Generator<'_, R> {
             first_offset: self.choose_or_default(&[0, 1, 2, 3]),
             stride: NonZero::<u8>::MIN.saturating_add(self.choose_or_default(&[0, 1, 2, 3])),
             excluded_percent: self.choose_or_default(&[0, 50, 100]),
-            rotation_offset: 0,
+            rotation_offset: self.choose_or_default(&[0, 1, 2, 3]),
             is_by_member: self.0.random_ratio(1, 4),
         }
     }
@@ -169,7 +169,7 @@ impl<R: Rng> Generator<'_, R> {
         let (view_offset, claim, bytes) = (self.draw_offset(), self.draw_claim(), self.draw_bytes());
         let voter_index = self.0.random_range(0..1000);
         let work = self.choose_value(WorkKind::VARIANTS);
-        match self.0.random_range(0..31) {
+        match self.0.random_range(0..32) {
             0 => Template::Proposal { bytes },
             1 => {
                 Template::Vote { view_offset, height_offset: self.draw_offset(), is_commit: self.0.random() }
@@ -193,6 +193,7 @@ impl<R: Rng> Generator<'_, R> {
             19 | 20 => Template::Replay(self.draw_kind()),
             21 | 22 => Template::Forward { work, bytes, is_overdue: self.0.random() },
             23..=25 => Template::Handoff { work, bytes },
+            31 => Template::Blame,
             30 => Template::LeaderReport { view_offset },
             _ => Template::LaneData {
                 work,

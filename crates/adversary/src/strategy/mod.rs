@@ -299,6 +299,8 @@ pub enum Template {
     LeaderReport {
         view_offset: i16,
     },
+    /// Blames a random member for lost batches.
+    Blame,
     /// The start of a large message that never ends.
     Fragment,
     /// A claim to be near the voter with this index.
@@ -415,6 +417,7 @@ pub enum MessageKind {
     TreeReport,
     BlockRequest,
     Fallback,
+    Blame,
 }
 
 impl MessageKind {
@@ -427,6 +430,7 @@ impl MessageKind {
                 OverlayMessage::Report(_) => Self::TreeReport,
                 OverlayMessage::BlockRequest { .. } => Self::BlockRequest,
                 OverlayMessage::Fallback { .. } => Self::Fallback,
+                OverlayMessage::Blame(_) => Self::Blame,
             },
             Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => Self::CommitVote,
             Message::Vote(_) => Self::PrepareVote,

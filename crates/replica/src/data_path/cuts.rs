@@ -266,6 +266,7 @@ impl<S: Store> Replica<S> {
             requests.into_iter().filter(|(source, _)| *source != self.config.bank).collect::<Vec<_>>()
         {
             self.count_event(if request.ranges.is_empty() { "block_pulls" } else { "range_pulls" });
+            self.send_blame(self.overlay.get_parent());
             self.send_to(source, Message::PullRequest(Box::new(request)));
         }
         deadline_us

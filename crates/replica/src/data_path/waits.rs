@@ -160,6 +160,7 @@ impl<S: Store> Replica<S> {
         for id in self.outbox.collect_late_entries(timeout_us, now_us) {
             if self.recheck_entry(id, true)? {
                 self.count_event("late_placements");
+                self.send_blame(self.outbox.find_carrier(&id));
                 self.outbox.repeat_entry(id, now_us);
             }
         }

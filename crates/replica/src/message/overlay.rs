@@ -48,6 +48,8 @@ pub enum OverlayMessage {
         epoch: u64,
         held_rank: Rank,
     },
+    /// Tells the leader that the sender's parent, or a hub that carries its batches, has failed it.
+    Blame(BankId),
     /// While `is_active`, the leader of `view` serves the receiver directly, and needs its votes directly.
     Fallback {
         epoch: u64,
@@ -60,7 +62,7 @@ impl OverlayMessage {
     pub(super) fn get_epoch(&self) -> Option<u64> {
         match self {
             Self::Table(table) => Some(table.version.epoch),
-            Self::Report(_) => None,
+            Self::Report(_) | Self::Blame(_) => None,
             Self::BlockRequest { epoch, .. } | Self::Fallback { epoch, .. } => Some(*epoch),
         }
     }

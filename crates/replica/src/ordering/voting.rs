@@ -113,6 +113,7 @@ impl<S: Store> Replica<S> {
             // A parent's vote leaves in its aggregate.
             let parent = self.overlay.get_parent().filter(|_| self.overlay.get_children().is_empty());
             self.send_message(Vec::from_iter(parent), message);
+            self.collect_leader_vote(&statement);
             return self.handle_vote(self.config.bank, &vote).map(drop);
         }
         let (mut voters, now_us) = (self.epoch.other_voters.clone(), self.now.monotonic_us);

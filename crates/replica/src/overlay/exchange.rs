@@ -8,6 +8,8 @@ use crate::{SignedTable, TableVersion, peers::rate_limit::RateLimit};
 
 const TABLE_INTERVAL_US: u64 = 200_000;
 const TABLE_BURST: u64 = 2;
+/// One failure delays many batches or blocks, and must count once.
+const BLAME_INTERVAL_US: u64 = 200_000;
 
 /// The state of one epoch.
 #[derive(Debug, Default)]
@@ -16,6 +18,7 @@ pub(crate) struct TableExchange {
     table_limits: BTreeMap<BankId, RateLimit>,
     /// The newest block that each voter has been sent on request.
     served_ranks: BTreeMap<BankId, Rank>,
+    blame_limits: BTreeMap<BankId, RateLimit>,
 }
 
 impl TableExchange {
@@ -38,6 +41,11 @@ impl TableExchange {
         let table = self.table.as_ref().filter(|table| version < Some(table.version))?;
         let limit = self.table_limits.entry(peer).or_default();
         limit.try_acquire(now_us, TABLE_INTERVAL_US, TABLE_BURST).then(|| Arc::clone(table))
+    }
+
+    /// Returns false if this node has just blamed `parent`.
+    pub fn acquire_blame(&mut self, parent: BankId, now_us: u64) -> bool {
+        self.blame_limits.entry(parent).or_default().try_acquire(now_us, BLAME_INTERVAL_US, 1)
     }
 
     /// Returns the rank above which `voter` is sent the blocks up to `tip_rank`. It gets each of them only once.

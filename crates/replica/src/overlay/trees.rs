@@ -118,6 +118,17 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Runs with this node's own vote. A child that leads has voted before this node held the block.
+    pub(crate) fn collect_leader_vote(&mut self, statement: &Statement) {
+        let leader = self.epoch.find_leader_index(statement.view);
+        if self.collector.has_sender(leader)
+            && let Some(&signed) =
+                self.epoch.tally.find_statement(statement.get_rank(), statement.kind, leader)
+        {
+            self.collect_subtree_vote(leader, &signed);
+        }
+    }
+
     fn holds_block_of(&self, statement: &Statement) -> bool {
         let chain_id = self.epoch.membership.get_chain_id();
         let block = self.chain.find_block((statement.height, statement.block_hash));

@@ -197,6 +197,7 @@ impl<S: Store> Replica<S> {
             Message::SyncRequest(SyncRequest { id, progress: own, held_blocks, awaited_markers, snapshot }),
         );
         self.count_event("sync_requests");
+        self.send_blame(self.overlay.get_parent());
     }
 
     pub(crate) fn handle_sync_response(&mut self, sender: BankId, response: &SyncResponse) -> Fallible {

@@ -85,13 +85,13 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    fn has_queues(&self) -> bool {
+    pub(crate) fn has_queues(&self) -> bool {
         let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
         inbound_queue_us + outbound_queue_us >= MIN_QUEUE_US
     }
 
     /// Pings show a new queue only after a round over all voters.
-    fn estimate_round_trip_us(&self) -> u64 {
+    pub(crate) fn estimate_round_trip_us(&self) -> u64 {
         let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
         self.peers.round_trip_us.max(self.peers.distance_us + inbound_queue_us + outbound_queue_us)
     }

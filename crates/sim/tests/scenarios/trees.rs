@@ -46,6 +46,15 @@ fn run_load(cluster: &mut Cluster, max_ms: u64) -> Result<u64, Violation> {
     Ok(report.view_change_count)
 }
 
+fn replace_leader(cluster: &mut Cluster) -> TestResult {
+    // A crash would also get the leader replaced as a hub.
+    let (leader, through_view) = (cluster.get_leader(), cluster.get_status(0).view);
+    let followers = cluster.list_followers();
+    cluster.inject_copies(leader, &followers, &Message::Complaint { epoch: 0, through_view });
+    cluster.wait_until("a new view", |cluster| cluster.get_status(0).view > through_view)?;
+    cluster.settle()
+}
+
 /// Returns true for a message of a block that leaves the routes of the overlay, in which `leader` leads.
 fn is_misrouted(Envelope { sender, recipient, message }: &Envelope, leader: NodeIndex) -> bool {
     let is_hub = |node: &NodeIndex| *node < HUB_COUNT;
@@ -70,12 +79,7 @@ fn blocks_and_votes_follow_the_trees_whether_or_not_a_hub_leads() -> TestResult 
         cluster.start_and_warm_up()?;
         for is_hub_leading in [true, false] {
             while (cluster.get_leader() < HUB_COUNT) != is_hub_leading {
-                // A crash would also get the leader replaced as a hub.
-                let (leader, through_view) = (cluster.get_leader(), cluster.get_status(0).view);
-                let followers = cluster.list_followers();
-                cluster.inject_copies(leader, &followers, &Message::Complaint { epoch: 0, through_view });
-                cluster.wait_until("a new view", |cluster| cluster.get_status(0).view > through_view)?;
-                cluster.settle()?;
+                replace_leader(&mut cluster)?;
             }
             let leader = cluster.get_leader();
             let rule = cluster.add_rule(RuleAction::Hold, move |envelope| is_misrouted(envelope, leader));

@@ -335,6 +335,13 @@ impl Outbox {
         }
     }
 
+    pub fn find_carrier(&self, id: &EntryId) -> Option<BankId> {
+        match self.entries.find_entry(id)?.state {
+            State::Placed { carrier, .. } => Some(carrier),
+            _ => None,
+        }
+    }
+
     /// Takes back a placed entry for `delay_us`, or until the next view, and blocks the chain behind it.
     pub fn postpone_entry(&mut self, id: EntryId, delay_us: u64, now_us: u64) {
         if let Some(batch) = self.set_state(id, Some(State::Blocked), now_us) {

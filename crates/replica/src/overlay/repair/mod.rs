@@ -4,6 +4,7 @@
 //! end a stall, it serves the missing voters directly. Each repair ends with a new block, whose certificate covers
 //! its ancestors, so no vote is repeated.
 
+mod rotation;
 mod routing;
 #[cfg(test)]
 mod tests;
@@ -12,10 +13,13 @@ use std::collections::{BTreeSet, VecDeque};
 
 use meridel_types::{BankId, StatementKind};
 
+use self::rotation::Rotation;
 use super::table::OverlayTable;
 
 /// A certificate is overdue after two prepare times, and the time for which a parent waits for a silent child.
 const STALL_MARGIN_US: u64 = 20_000;
+/// A vote is late after two round trips, and the time for which two levels of parents wait.
+const LATE_MARGIN_US: u64 = 50_000;
 const ANSWER_MARGIN_US: u64 = 15_000;
 /// A probe lasts until nothing has arrived for this long, because many answers queue at the leader.
 const QUIET_US: u64 = 10_000;
@@ -31,6 +35,7 @@ const MIN_BLAME_INTERVAL_US: u64 = 250_000;
 const MAX_EARLY_FALLBACK_COUNT: usize = 64;
 /// Doubles with each fallback, so that parents gain little by working only while it lasts.
 const MIN_FALLBACK_US: u64 = 250_000;
+const MIN_UNLOADED_CREDIT_BYTES: u64 = 64 << 10;
 const MAX_DOUBLING_COUNT: u32 = 8;
 /// Also limits how often liars can move the voters by naming other sites.
 const REGROUP_INTERVAL_US: u64 = 10_000_000;
@@ -46,6 +51,10 @@ pub(crate) struct RepairContext {
     pub prepare_us: u64,
     pub round_trip_us: u64,
     pub view_timeout_us: u64,
+    /// Most links to the hubs have a queue.
+    pub has_queues: bool,
+    /// What each lane may send. It falls while certificates are late.
+    pub credit_bytes: u64,
 }
 
 /// What the replica knows of each voter.
@@ -77,6 +86,8 @@ pub(crate) enum RepairAction {
 struct VoterRecord {
     /// The newest block whose prepare vote has come through the trees. A parent can feign that.
     voted_height: u64,
+    /// The same, among the votes that were not late.
+    timely_height: u64,
     /// The last report, unless it says that the voter cannot vote.
     answered_us: Option<u64>,
     has_unanswered_ping: bool,
@@ -105,6 +116,9 @@ struct Probe {
 pub(crate) struct Repair {
     own_index: usize,
     quorum: usize,
+    rotation: Rotation,
+    /// The age of a block from which its votes are late.
+    late_us: u64,
     voters: Vec<VoterRecord>,
     /// The blocks since the last repair that are uncommitted or not yet audited.
     blocks: VecDeque<OpenBlock>,
@@ -114,7 +128,9 @@ pub(crate) struct Repair {
     last_arrival_us: u64,
     /// The repairs since the last commit.
     attempt_count: u32,
-    committed_height: u64,
+    /// Both by prepare and commit: the newest certified height, and when it last rose.
+    certified_heights: [u64; 2],
+    certified_us: [u64; 2],
     next_audit_us: u64,
     next_regroup_us: u64,
     direct_voters: BTreeSet<usize>,
@@ -127,6 +143,8 @@ impl Repair {
         Self {
             own_index,
             quorum,
+            rotation: Rotation::default(),
+            late_us: 0,
             voters: vec![VoterRecord::default(); voter_count],
             blocks: VecDeque::new(),
             needs_block: false,
@@ -134,7 +152,8 @@ impl Repair {
             probe: None,
             last_arrival_us: 0,
             attempt_count: 0,
-            committed_height: 0,
+            certified_heights: [0; 2],
+            certified_us: [0; 2],
             next_audit_us: 0,
             next_regroup_us: 0,
             direct_voters: BTreeSet::new(),
@@ -160,12 +179,21 @@ impl Repair {
     /// Runs for prepare votes of this view that have come through the trees.
     pub fn record_votes(&mut self, voters: impl Iterator<Item = usize>, height: u64, now_us: u64) {
         let is_awaited = self.probe.is_some_and(|probe| probe.height == height);
+        let is_timely = self
+            .blocks
+            .iter()
+            .any(|block| block.height == height && now_us <= block.proposed_us + self.late_us);
         for voter in voters {
             if let Some(record) = self.voters.get_mut(voter).filter(|record| record.voted_height < height) {
                 record.voted_height = height;
+                record.timely_height = if is_timely { height } else { record.timely_height };
                 self.last_arrival_us = if is_awaited { now_us } else { self.last_arrival_us };
             }
         }
+    }
+
+    pub fn record_blame(&mut self, accuser: usize, parent: usize, table: &OverlayTable, now_us: u64) {
+        self.rotation.record_blame(accuser, parent, table, now_us);
     }
 
     pub fn record_disconnection(&mut self) {
@@ -195,6 +223,7 @@ impl Repair {
     ) -> (Vec<RepairAction>, Option<u64>) {
         let (now_us, mut actions) = (context.now_us, Vec::new());
         self.record_certificates(context);
+        self.late_us = 2 * context.round_trip_us + LATE_MARGIN_US;
         if self.has_lost_connection {
             let swapped = self.replace_unreachable(table, voters, now_us);
             if swapped != *table {
@@ -213,14 +242,14 @@ impl Repair {
             let missing = self.list_missing(probe, voters);
             actions.extend(self.review_fallback(probe, &missing, now_us));
             actions.extend(self.start_probe(probe, &missing, table));
-            if self.probe.is_none() {
-                actions.extend(self.regroup_voters(&missing, table, voters, now_us));
+            if probe.stalled_kind.is_none() {
+                actions.extend(self.review_delays(probe.height, &missing, context, table, voters));
             }
         }
         if let Some(probe) = self.probe.filter(|probe| now_us >= self.compute_end_us(*probe, context)) {
             self.probe = None;
             let missing = self.list_missing(probe, voters);
-            actions.extend(self.finish_probe(probe, &missing, table, voters, now_us));
+            actions.extend(self.finish_probe(probe, &missing, table, voters, context));
         }
         (actions, self.find_deadline_us(context))
     }
@@ -229,30 +258,35 @@ impl Repair {
         for block in self.blocks.iter_mut().take_while(|block| block.height <= context.prepared_height) {
             block.prepared_us.get_or_insert(context.now_us);
         }
-        if std::mem::replace(&mut self.committed_height, context.committed_height) < context.committed_height
-        {
+        let heights = [context.prepared_height, context.committed_height];
+        for index in (0..2).filter(|index| self.certified_heights[*index] < heights[*index]) {
+            self.certified_us[index] = context.now_us;
+            // The stall was a queue, since this probe has changed nothing yet.
+            self.probe.take_if(|probe| {
+                probe.stalled_kind == Some([StatementKind::Prepare, StatementKind::Commit][index])
+            });
+        }
+        if std::mem::replace(&mut self.certified_heights, heights)[1] < context.committed_height {
             self.attempt_count = 0;
         }
-        self.probe.take_if(|probe| match probe.stalled_kind {
-            Some(StatementKind::Prepare) => probe.height <= context.prepared_height,
-            Some(_) => probe.height <= context.committed_height,
-            None => false,
-        });
     }
 
     fn compute_stall_limit_us(&self, context: &RepairContext) -> u64 {
         let limit_us = 2 * context.prepare_us.max(context.round_trip_us * 3 / 2) + STALL_MARGIN_US;
-        limit_us.min(context.view_timeout_us / 2)
+        // The first large block after a pause takes many prepare times.
+        limit_us.max(context.view_timeout_us / 3)
             << self.attempt_count.saturating_sub(2).min(MAX_DOUBLING_COUNT)
     }
 
     /// Returns the probe for the certificate that will be overdue first, with the time of that as its start.
     fn find_stall(&self, context: &RepairContext) -> Option<Probe> {
         let limit_us = self.compute_stall_limit_us(context);
+        // While certificates keep coming, old blocks show a queue and no failure.
         let build_probe = |height, kind, since_us: u64| Probe {
             height,
             stalled_kind: Some(kind),
-            started_us: since_us + limit_us,
+            started_us: (since_us + limit_us)
+                .max(self.certified_us[usize::from(kind == StatementKind::Commit)] + limit_us / 2),
         };
         let oldest = self.blocks.iter().find(|block| block.height > context.committed_height)?;
         // A voter may skip a commit vote, but not the newest.
@@ -331,7 +365,7 @@ impl Repair {
     }
 
     fn compute_end_us(&self, probe: Probe, context: &RepairContext) -> u64 {
-        let answer_us = context.round_trip_us * 3 / 2 + ANSWER_MARGIN_US;
+        let answer_us = (context.round_trip_us * 3 / 2 + ANSWER_MARGIN_US).max(context.view_timeout_us / 8);
         let quiet_us = (self.last_arrival_us + QUIET_US).min(probe.started_us + context.view_timeout_us / 2);
         quiet_us.max(probe.started_us + answer_us)
     }
@@ -354,8 +388,9 @@ impl Repair {
         missing: &[bool],
         table: &OverlayTable,
         voters: &impl Voters,
-        now_us: u64,
+        context: &RepairContext,
     ) -> Vec<RepairAction> {
+        let now_us = context.now_us;
         let has_answered = |record: &VoterRecord| record.answered_us.is_some_and(|us| us >= probe.started_us);
         let is_silent = Vec::from_iter(
             std::iter::zip(missing, &self.voters)
@@ -367,11 +402,13 @@ impl Repair {
             (0..missing.len()).filter(|voter| is_silent[*voter] && !table.is_leaf(*voter)),
         );
         let is_stalled = probe.stalled_kind.is_some();
-        // Silent parents explain a first stall, in which the other missing votes may only be late.
-        let is_unexplained = is_stalled && (failed.is_empty() || self.attempt_count > 0);
+        // At first the votes of those that answer may only be late, and a swap would delay them further.
+        let is_unexplained = is_stalled && self.attempt_count > 0;
         for &voter in &orphans {
-            if is_unexplained || self.voters[voter].missed_audit_count >= BLAME_AUDIT_COUNT {
-                failed.extend(self.blame_parent(voter, missing, table, now_us));
+            if is_unexplained
+                || (self.voters[voter].missed_audit_count >= BLAME_AUDIT_COUNT && !context.has_queues)
+            {
+                failed.extend(self.blame_parent(voter, is_stalled, missing, table, now_us));
             }
         }
         let swapped = self.replace_parents(failed, |voter| is_silent[voter], table, voters, now_us);
@@ -383,6 +420,7 @@ impl Repair {
             let is_due = self.attempt_count > u32::from(orphans.len() > MAX_EARLY_FALLBACK_COUNT);
             actions.extend(is_due.then(|| self.start_fallback(orphans, now_us)).flatten());
             self.attempt_count += 1;
+            self.rotation.forget_blames();
         }
         actions
     }
@@ -430,7 +468,42 @@ impl Repair {
         RepairAction::Announce { table, orphans }
     }
 
-    /// Runs after an audit that has found nothing to repair.
+    /// Runs for each audit, of the block at `height`.
+    fn review_delays(
+        &mut self,
+        height: u64,
+        missing: &[bool],
+        context: &RepairContext,
+        table: &OverlayTable,
+        voters: &impl Voters,
+    ) -> Option<RepairAction> {
+        // Late votes matter only if the certificates wait for them.
+        let (now_us, is_slow) = (context.now_us, context.prepare_us > self.late_us);
+        // Under overload every parent gets blamed, and a swap only adds to the queues.
+        if context.has_queues || context.credit_bytes < MIN_UNLOADED_CREDIT_BYTES {
+            self.rotation.record_overload(now_us);
+        }
+        let is_slow = is_slow && !context.has_queues;
+        let find_lateness = |(voter, record): (usize, &VoterRecord)| {
+            (voter != self.own_index && !missing[voter]).then_some(is_slow && record.timely_height < height)
+        };
+        self.rotation.record_audit(&Vec::from_iter(self.voters.iter().enumerate().map(find_lateness)), table);
+        // A table would end the probe, which may be about to find a silent parent.
+        if self.probe.is_some() && (0..missing.len()).any(|voter| missing[voter] && !table.is_leaf(voter)) {
+            return None;
+        }
+        if let Some(action) = self.regroup_voters(missing, table, voters, now_us) {
+            return Some(action);
+        }
+        let is_replaceable = |voter| voter != self.own_index && !table.is_leaf(voter);
+        let parents = self.rotation.take_due_parents(is_replaceable, missing.len() - self.quorum, now_us);
+        if parents.is_empty() {
+            return None;
+        }
+        let swapped = self.replace_parents(parents, |voter| missing[voter], table, voters, now_us);
+        (swapped != *table).then(|| self.announce_table(swapped, Vec::new()))
+    }
+
     fn regroup_voters(
         &mut self,
         missing: &[bool],
@@ -451,26 +524,28 @@ impl Repair {
     fn blame_parent(
         &mut self,
         voter: usize,
+        is_stalled: bool,
         missing: &[bool],
         table: &OverlayTable,
         now_us: u64,
     ) -> Vec<usize> {
         let mut blamed = Vec::from_iter((!table.is_leaf(voter)).then_some(voter));
-        match table.get_parent(voter) {
-            Some(parent) if missing[parent] => return Vec::new(),
-            Some(parent) => {
-                // A parent that serves another child makes this one the more likely cause.
-                let is_served = |other: usize| !missing[other] && table.get_parent(other) == Some(parent);
-                let record = &mut self.voters[voter];
-                record.suspected_us =
-                    (0..missing.len()).any(is_served).then_some(now_us).or(record.suspected_us);
-                if now_us >= record.next_blame_us {
-                    record.next_blame_us = now_us + (MIN_BLAME_INTERVAL_US << (2 * record.blame_count));
-                    record.blame_count = MAX_DOUBLING_COUNT.min(record.blame_count + 1);
-                    blamed.push(parent);
-                }
-            }
-            None => {}
+        let Some(parent) = table.get_parent(voter) else { return blamed };
+        if missing[parent] {
+            return Vec::new();
+        }
+        // A parent that serves another child makes this one the more likely cause.
+        let serves_sibling =
+            (0..missing.len()).any(|other| !missing[other] && table.get_parent(other) == Some(parent));
+        let record = &mut self.voters[voter];
+        record.suspected_us = serves_sibling.then_some(now_us).or(record.suspected_us);
+        if serves_sibling && !is_stalled {
+            record.missed_audit_count = 0;
+            self.rotation.record_blame(voter, parent, table, now_us);
+        } else if now_us >= record.next_blame_us {
+            record.next_blame_us = now_us + (MIN_BLAME_INTERVAL_US << (2 * record.blame_count));
+            record.blame_count = MAX_DOUBLING_COUNT.min(record.blame_count + 1);
+            blamed.push(parent);
         }
         blamed
     }

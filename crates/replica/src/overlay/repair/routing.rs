@@ -84,7 +84,9 @@ impl<S: Store> Replica<S> {
             prepared_height: get_height(self.epoch.signer.get_highest().get_rank()),
             committed_height: get_height(self.chain.root.get_rank()),
             prepare_us: self.pacing.get_prepare_us(),
-            round_trip_us: self.peers.round_trip_us.max(self.peers.quorum_distance_us),
+            round_trip_us: self.estimate_round_trip_us().max(self.peers.quorum_distance_us),
+            credit_bytes: self.pacing.get_credit_bytes(),
+            has_queues: self.has_queues(),
             view_timeout_us: self.compute_view_timeout_us(),
         };
         // The tally verifies aggregates only at a quorum, so a false one could hide missing votes until then.
@@ -196,6 +198,7 @@ impl<S: Store> Replica<S> {
             }
             OverlayMessage::Table(ref signed) => self.handle_table(signed),
             OverlayMessage::Report(ref report) => self.handle_tree_report(sender, report),
+            OverlayMessage::Blame(parent) => self.handle_blame(sender, parent),
             OverlayMessage::BlockRequest { held_rank, .. } => return self.serve_blocks(sender, held_rank),
             OverlayMessage::Fallback { view, .. }
                 if sender != self.epoch.find_leader(view) || view < self.view.number => {}
@@ -209,6 +212,29 @@ impl<S: Store> Replica<S> {
             }
         }
         Disposition::Done
+    }
+
+    /// Runs if `parent`, which may be any hub, has lost or delayed what this node relies on it for.
+    pub(crate) fn send_blame(&mut self, parent: Option<BankId>) {
+        if let Some(parent) = parent.filter(|bank| *bank != self.config.bank)
+            && self.overlay.has_trees()
+            && self.is_following()
+            && self.epoch.tables.acquire_blame(parent, self.now.monotonic_us)
+        {
+            self.count_event("tree_blames");
+            match self.is_leader() {
+                true => self.handle_blame(self.config.bank, parent),
+                false => self.send_to(self.view.leader, OverlayMessage::Blame(parent).into()),
+            }
+        }
+    }
+
+    fn handle_blame(&mut self, sender: BankId, parent: BankId) {
+        if let Some((accuser, parent)) = self.find_voter(sender).zip(self.find_voter(parent))
+            && let Some(repair) = &mut self.view.repair
+        {
+            repair.record_blame(accuser, parent, self.overlay.get_table(), self.now.monotonic_us);
+        }
     }
 
     fn handle_table(&mut self, signed: &Arc<SignedTable>) {

@@ -86,6 +86,8 @@ impl Fixture {
                 prepare_us: 60_000,
                 round_trip_us: 30_000,
                 view_timeout_us: 400_000,
+                has_queues: false,
+                credit_bytes: 1 << 20,
             };
             let (actions, next_us) =
                 self.repair.review(&context, &self.table, &(&self.votes[..], &self.faults));
@@ -124,18 +126,71 @@ impl Fixture {
 #[test]
 fn failed_parents_are_swapped_and_the_rest_is_served_directly() {
     // The silent, the dropping and the idle voters, and the expected actions.
-    let cases: [([&str; 3], &[&str]); 7] = [
+    let cases: [([&str; 3], &[&str]); 8] = [
         (["", "", ""], &[]),
         (["5", "", ""], &["140 ping 5"]),
         (["1", "", ""], &["140 ping 159", "200 048c 951 26a 37b"]),
         (["12", "", ""], &["140 ping 12569a", "200 048c 951 a62 37b"]),
         (["159", "", ""], &["140 ping 159", "200 048c b59 26a 371"]),
-        (["", "", "12"], &["140 ping 12569a", "200 048c 951 a62 37b", "340 ping 12"]),
-        (["", "12", ""], &["140 ping 569a", "200 048c 951 a62 37b"]),
+        (
+            ["", "", "12"],
+            &[
+                "140 ping 12569a",
+                "200 048c 159 26a 37b",
+                "340 ping 12569a",
+                "400 048c 951 a62 37b",
+                "400 serve 12569a",
+                "540 ping 12",
+            ],
+        ),
+        (
+            ["", "12", ""],
+            &[
+                "140 ping 569a",
+                "200 048c 159 26a 37b",
+                "340 ping 569a",
+                "400 048c 951 a62 37b",
+                "400 serve 569a",
+            ],
+        ),
+        (
+            ["1", "9", "2"],
+            &[
+                "140 ping 12569a",
+                "200 048c 951 26a 37b",
+                "340 ping 1256a",
+                "400 048c 591 a62 37b",
+                "400 serve 256a",
+                "540 ping 2",
+            ],
+        ),
     ];
     for (voters, expected) in cases {
         let [silent, dropping, idle] = voters.map(parse_voters);
         let mut fixture = Fixture::new(Faults { silent, dropping, idle, ..Faults::default() });
-        assert_eq!(fixture.run_until(900), expected, "{voters:?}");
+        assert_eq!(fixture.run_until(1_000), expected, "{voters:?}");
+    }
+}
+
+#[test]
+fn a_disconnected_parent_is_swapped_without_a_probe() {
+    let faults = Faults { disconnected: parse_voters("1a9"), ..Faults::default() };
+    let (mut repair, table) = (Repair::new(OWN_INDEX, 13, 10), OverlayTable::build_first(13, 4));
+    let swapped = repair.replace_unreachable(&table, &(&[][..], &faults), 0);
+    assert_eq!(swapped.describe_trees(), "048c 519 26a 37b");
+}
+
+#[test]
+fn voters_are_regrouped_only_if_that_brings_them_nearer() {
+    // The site of each voter, and the expected actions.
+    let cases: [(&str, &[&str]); 4] = [
+        ("0123012301230", &[]),
+        ("0000000000000", &[]),
+        ("0001111222333", &["140 012 3456 789 abc"]),
+        ("0101010101789", &[]),
+    ];
+    for (sites, expected) in cases {
+        let mut fixture = Fixture::new(Faults { sites: parse_voters(sites), ..Faults::default() });
+        assert_eq!(fixture.run_until(1_000), expected, "{sites}");
     }
 }

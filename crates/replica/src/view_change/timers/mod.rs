@@ -129,12 +129,11 @@ impl ViewTimers {
 
     /// Runs when the leader has repaired the trees. Returns true if that has extended the commit timer.
     pub fn record_repair(&mut self, context: &ViewContext) -> bool {
-        let kept_us = self.compute_view_timeout_us(context) / 4;
+        let min_wait_us = self.compute_view_timeout_us(context) / 4;
         let is_extended =
-            self.repair_count < MAX_REPAIR_COUNT && self.has_waited_for(kept_us, context.now_us);
+            self.repair_count < MAX_REPAIR_COUNT && self.has_waited_for(min_wait_us, context.now_us);
         if is_extended {
-            (self.min_waiting_since_us, self.repair_count) =
-                (context.now_us - kept_us, self.repair_count + 1);
+            (self.min_waiting_since_us, self.repair_count) = (context.now_us, self.repair_count + 1);
             self.waiting_since_us = Some(self.min_waiting_since_us);
         }
         is_extended

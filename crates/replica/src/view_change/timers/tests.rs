@@ -47,7 +47,7 @@ fn up_to_f_leaders_after_a_failed_one_get_less_time_unless_links_are_slow() {
 #[test]
 fn three_repairs_in_a_view_extend_the_commit_timer() {
     // The times of the repairs in ms, and the expected expiry.
-    let cases: [(&[u64], u64); 4] = [(&[], 300), (&[70], 300), (&[195], 420), (&[195, 400, 600, 800], 830)];
+    let cases: [(&[u64], u64); 4] = [(&[], 300), (&[70], 300), (&[200], 500), (&[200, 400, 600, 800], 900)];
     for (repairs_ms, expected_ms) in cases {
         let mut timers = ViewTimers::default();
         let mut context = start_view(&mut timers, 0, 0);

@@ -1,8 +1,15 @@
 //! The leader replaces failed parents. Node 2 leads first.
 
+use std::path::{Path, PathBuf};
+
+use meridel_adversary::strategy::Strategy;
 use meridel_replica::OverlayMessage;
+use meridel_sim::Evaluator;
+use rayon::prelude::*;
 
 use super::*;
+
+const STRATEGY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../strategies/trees");
 
 fn freeze_nodes(cluster: &mut Cluster, nodes: &[NodeIndex]) {
     for &node in nodes {
@@ -41,6 +48,21 @@ fn f_frozen_voters_cost_no_view_wherever_they_sit() -> TestResult {
         assert_eq!(run_load(&mut cluster, 250)?, 0, "{nodes:?} of {hub_count} trees");
         assert_eq!(cluster.sum_counter("tree_repairs"), repair_count, "{nodes:?} of {hub_count} trees");
     }
+    Ok(())
+}
+
+/// The leader votes before its parent holds the block, and the hubs need that vote too.
+#[test]
+fn a_leaf_can_lead_with_f_frozen_voters() -> TestResult {
+    let options = LoadOptions { hub_count: Some(2), site_count: 2, ..build_options() };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    while cluster.get_leader() < 8 {
+        replace_leader(&mut cluster)?;
+    }
+    freeze_nodes(&mut cluster, &[9, 11, 12]);
+    assert_eq!((cluster.get_leader(), run_load(&mut cluster, 300)?), (8, 0));
+    assert_eq!(cluster.sum_counter("tree_repairs"), 0);
     Ok(())
 }
 
@@ -115,5 +137,26 @@ fn trees_follow_the_measured_sites() -> TestResult {
     });
     assert_eq!(run_load(&mut cluster, 200)?, 0);
     assert_eq!((distant_count.get(), cluster.sum_counter("tree_repairs")), (0, 1));
+    Ok(())
+}
+
+/// Each faulty leader may cost a view. After that the cluster must be back near its usual latency.
+#[test]
+fn no_attack_on_the_trees_does_lasting_damage() -> TestResult {
+    let options =
+        LoadOptions { hub_count: Some(HUB_COUNT), batches_per_s: 40, duration_s: 6, ..build_options() };
+    let evaluator = Evaluator::new(options)?;
+    let entries = std::fs::read_dir(Path::new(STRATEGY_DIRECTORY)).unwrap();
+    let paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
+    let find_damage = |path: &PathBuf| {
+        let (impact, report) = evaluator.run_strategy(&Strategy::read(path).unwrap()).unwrap();
+        let (total, last) = (report.total, report.seconds[5].submitted);
+        let is_harmless = total.receipt_count == total.submitted_count
+            && total.latencies.max_us <= 2_500 * MILLISECOND_US
+            && last.latencies.p99_us <= 3 * evaluator.baseline.total.latencies.p99_us;
+        (!is_harmless).then(|| format!("{}: {impact}\n{report}", path.display()))
+    };
+    let damage: String = paths.par_iter().filter_map(find_damage).collect();
+    assert!(!paths.is_empty() && damage.is_empty(), "{damage}");
     Ok(())
 }
