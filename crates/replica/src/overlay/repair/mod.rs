@@ -37,6 +37,9 @@ const MAX_EARLY_FALLBACK_COUNT: usize = 64;
 const MIN_FALLBACK_US: u64 = 250_000;
 const MIN_UNLOADED_CREDIT_BYTES: u64 = 64 << 10;
 const MAX_DOUBLING_COUNT: u32 = 8;
+const SITE_REVIEW_INTERVAL_US: u64 = 1_000_000;
+/// The reviews for which a regrouping waits for the voters that have reported no site.
+const MAX_SITE_PING_COUNT: u32 = 3;
 /// Also limits how often liars can move the voters by naming other sites.
 const REGROUP_INTERVAL_US: u64 = 10_000_000;
 
@@ -132,14 +135,17 @@ pub(crate) struct Repair {
     certified_heights: [u64; 2],
     certified_us: [u64; 2],
     next_audit_us: u64,
-    next_regroup_us: u64,
+    next_site_review_us: u64,
+    site_ping_count: u32,
+    /// A table has been announced since the last audit.
+    is_table_new: bool,
     direct_voters: BTreeSet<usize>,
     fallback_count: u32,
     fallback_until_us: u64,
 }
 
 impl Repair {
-    pub fn new(own_index: usize, voter_count: usize, quorum: usize) -> Self {
+    pub fn new(own_index: usize, voter_count: usize, quorum: usize, now_us: u64) -> Self {
         Self {
             own_index,
             quorum,
@@ -155,7 +161,9 @@ impl Repair {
             certified_heights: [0; 2],
             certified_us: [0; 2],
             next_audit_us: 0,
-            next_regroup_us: 0,
+            next_site_review_us: now_us + SITE_REVIEW_INTERVAL_US,
+            site_ping_count: 0,
+            is_table_new: false,
             direct_voters: BTreeSet::new(),
             fallback_count: 0,
             fallback_until_us: 0,
@@ -165,6 +173,11 @@ impl Repair {
     /// Returns true if the leader must propose, even without work or beyond its window.
     pub fn needs_block(&self) -> bool {
         self.needs_block
+    }
+
+    /// Returns true while the hubs may lack votes that the leader has: direct ones, or those under another table.
+    pub fn are_hubs_short_of_votes(&self) -> bool {
+        self.is_table_new || !self.direct_voters.is_empty()
     }
 
     pub fn get_direct_voters(&self) -> &BTreeSet<usize> {
@@ -251,7 +264,16 @@ impl Repair {
             let missing = self.list_missing(probe, voters);
             actions.extend(self.finish_probe(probe, &missing, table, voters, context));
         }
-        (actions, self.find_deadline_us(context))
+        if now_us >= self.next_site_review_us {
+            self.next_site_review_us = now_us + SITE_REVIEW_INTERVAL_US;
+            if actions.is_empty()
+                && self.attempt_count == 0
+                && self.probe.is_none_or(|probe| probe.stalled_kind.is_none())
+            {
+                actions.extend(self.review_sites(table, voters, now_us));
+            }
+        }
+        (actions, self.find_deadline_us(context).into_iter().chain([self.next_site_review_us]).min())
     }
 
     fn record_certificates(&mut self, context: &RepairContext) {
@@ -323,7 +345,7 @@ impl Repair {
             |block: &&OpenBlock| self.find_audit_us(block, context).is_some_and(|us| context.now_us >= us);
         let due_count = self.blocks.iter().take_while(is_due).count();
         let height = self.blocks.drain(..due_count).next_back()?.height;
-        self.next_audit_us = context.now_us + AUDIT_INTERVAL_US;
+        (self.next_audit_us, self.is_table_new) = (context.now_us + AUDIT_INTERVAL_US, false);
         for record in &mut self.voters {
             record.missed_audit_count =
                 if record.voted_height < height { record.missed_audit_count.saturating_add(1) } else { 0 };
@@ -464,7 +486,10 @@ impl Repair {
     fn announce_table(&mut self, table: OverlayTable, orphans: Vec<usize>) -> RepairAction {
         // The votes on earlier blocks are split between two tables.
         (self.blocks, self.probe, self.needs_block) = (VecDeque::new(), None, true);
-        self.voters.iter_mut().for_each(|record| record.missed_audit_count = 0);
+        self.is_table_new = true;
+        self.voters
+            .iter_mut()
+            .for_each(|record| record.missed_audit_count = record.missed_audit_count.min(1));
         RepairAction::Announce { table, orphans }
     }
 
@@ -492,9 +517,6 @@ impl Repair {
         if self.probe.is_some() && (0..missing.len()).any(|voter| missing[voter] && !table.is_leaf(voter)) {
             return None;
         }
-        if let Some(action) = self.regroup_voters(missing, table, voters, now_us) {
-            return Some(action);
-        }
         let is_replaceable = |voter| voter != self.own_index && !table.is_leaf(voter);
         let parents = self.rotation.take_due_parents(is_replaceable, missing.len() - self.quorum, now_us);
         if parents.is_empty() {
@@ -504,19 +526,27 @@ impl Repair {
         (swapped != *table).then(|| self.announce_table(swapped, Vec::new()))
     }
 
-    fn regroup_voters(
+    /// Runs also while the ledger is idle, where it costs nothing.
+    fn review_sites(
         &mut self,
-        missing: &[bool],
         table: &OverlayTable,
         voters: &impl Voters,
         now_us: u64,
     ) -> Option<RepairAction> {
-        if now_us < self.next_regroup_us {
-            return None;
+        voters.get_site(self.own_index)?;
+        let is_unknown = |voter: &usize| voters.get_site(*voter).is_none() && !voters.is_unreachable(*voter);
+        let unknown = Vec::from_iter((0..self.voters.len()).filter(is_unknown));
+        if !unknown.is_empty() && self.site_ping_count < MAX_SITE_PING_COUNT {
+            self.site_ping_count += 1;
+            return Some(RepairAction::Ping(unknown));
         }
-        let is_eligible = |voter: usize| !missing[voter] && !self.is_suspected(voter, now_us);
+        let is_eligible = |voter: usize| {
+            self.voters[voter].missed_audit_count == 0
+                && !voters.is_unreachable(voter)
+                && !self.is_suspected(voter, now_us)
+        };
         let grouped = table.group_by_site(is_eligible, |voter| voters.get_site(voter))?;
-        self.next_regroup_us = now_us + REGROUP_INTERVAL_US;
+        self.next_site_review_us = now_us + REGROUP_INTERVAL_US;
         Some(self.announce_table(grouped, Vec::new()))
     }
 
@@ -539,13 +569,13 @@ impl Repair {
             (0..missing.len()).any(|other| !missing[other] && table.get_parent(other) == Some(parent));
         let record = &mut self.voters[voter];
         record.suspected_us = serves_sibling.then_some(now_us).or(record.suspected_us);
-        if serves_sibling && !is_stalled {
-            record.missed_audit_count = 0;
-            self.rotation.record_blame(voter, parent, table, now_us);
-        } else if now_us >= record.next_blame_us {
+        if now_us >= record.next_blame_us {
             record.next_blame_us = now_us + (MIN_BLAME_INTERVAL_US << (2 * record.blame_count));
             record.blame_count = MAX_DOUBLING_COUNT.min(record.blame_count + 1);
-            blamed.push(parent);
+            match serves_sibling && !is_stalled {
+                true => self.rotation.record_blame(voter, parent, table, now_us),
+                false => blamed.push(parent),
+            }
         }
         blamed
     }

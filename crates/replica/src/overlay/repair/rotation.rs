@@ -127,7 +127,8 @@ mod tests {
     #[test]
     fn blamed_parents_are_replaced_one_at_a_time_unless_more_than_f_voters_blame() {
         let repeat = |accuser, parent, count| vec![(100, accuser, parent); count];
-        let cases: [(Vec<(u64, usize, usize)>, &[(u64, &[usize])]); 7] = [
+        type Rotations<'a> = &'a [(u64, &'a [usize])];
+        let cases: [(_, Rotations<'_>); 7] = [
             (repeat(5, 1, 2), &[]),
             (repeat(5, 1, 3), &[(100, &[1])]),
             (repeat(5, 9, 3), &[]),

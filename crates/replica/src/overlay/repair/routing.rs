@@ -50,7 +50,12 @@ impl<S: Store> Replica<S> {
             && self.view.repair.is_none()
         {
             let membership = &self.epoch.membership;
-            let mut repair = Repair::new(own_index, membership.get_voter_count(), membership.get_quorum());
+            let mut repair = Repair::new(
+                own_index,
+                membership.get_voter_count(),
+                membership.get_quorum(),
+                self.now.monotonic_us,
+            );
             let table = repair.replace_unreachable(
                 self.overlay.get_table(),
                 &self.build_known_voters(),
@@ -318,10 +323,9 @@ impl<S: Store> Replica<S> {
         banks.filter(|bank| !self.overlay.get_children().contains(bank)).collect()
     }
 
-    /// Returns the hubs that need the leader's certificates, because they lack the direct votes.
+    /// Returns the hubs that need the leader's certificates.
     pub(crate) fn list_fallback_hubs(&self) -> Vec<BankId> {
-        let is_active =
-            self.view.repair.as_ref().is_some_and(|repair| !repair.get_direct_voters().is_empty());
+        let is_active = self.view.repair.as_ref().is_some_and(Repair::are_hubs_short_of_votes);
         if is_active { self.get_other_hubs().to_vec() } else { Vec::new() }
     }
 

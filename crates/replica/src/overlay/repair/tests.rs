@@ -52,7 +52,7 @@ impl Voters for (&[Vec<usize>], &Faults) {
 
 impl Fixture {
     fn new(faults: Faults) -> Self {
-        let (repair, table) = (Repair::new(OWN_INDEX, 13, 10), OverlayTable::build_first(13, 4));
+        let (repair, table) = (Repair::new(OWN_INDEX, 13, 10, 0), OverlayTable::build_first(13, 4));
         Self { repair, table, faults, votes: Vec::new(), committed_height: 0, now_ms: 0 }
     }
 
@@ -175,7 +175,7 @@ fn failed_parents_are_swapped_and_the_rest_is_served_directly() {
 #[test]
 fn a_disconnected_parent_is_swapped_without_a_probe() {
     let faults = Faults { disconnected: parse_voters("1a9"), ..Faults::default() };
-    let (mut repair, table) = (Repair::new(OWN_INDEX, 13, 10), OverlayTable::build_first(13, 4));
+    let (mut repair, table) = (Repair::new(OWN_INDEX, 13, 10, 0), OverlayTable::build_first(13, 4));
     let swapped = repair.replace_unreachable(&table, &(&[][..], &faults), 0);
     assert_eq!(swapped.describe_trees(), "048c 519 26a 37b");
 }
@@ -186,11 +186,11 @@ fn voters_are_regrouped_only_if_that_brings_them_nearer() {
     let cases: [(&str, &[&str]); 4] = [
         ("0123012301230", &[]),
         ("0000000000000", &[]),
-        ("0001111222333", &["140 012 3456 789 abc"]),
+        ("0001111222333", &["1000 012 3456 789 abc"]),
         ("0101010101789", &[]),
     ];
     for (sites, expected) in cases {
         let mut fixture = Fixture::new(Faults { sites: parse_voters(sites), ..Faults::default() });
-        assert_eq!(fixture.run_until(1_000), expected, "{sites}");
+        assert_eq!(fixture.run_until(2_000), expected, "{sites}");
     }
 }

@@ -17,14 +17,16 @@ use crate::data_path::{
     timing::select_reached_value,
     waits::{WaitLimits, Waits},
 };
+use crate::peers::rate_limit::RateLimit;
 
 /// A view has stalled if a block stays uncommitted for this long beyond two view timeouts. Voters that hold a
 /// slow block thus complain, and back off, first.
 const STALL_MARGIN_US: u64 = 1_500_000;
 /// A node whose own links have queues may cause its delays itself, so it waits this many times longer for a handover.
 const QUEUED_HANDOVER_FACTOR: u64 = 8;
-/// With trees, this many repairs in a view extend its commit timer: two swaps and the fallback.
-const MAX_REPAIR_COUNT: u32 = 3;
+/// With trees, this many repairs restart a view's commit timer: two swaps and the fallback. One more may in each interval.
+const REPAIR_BURST: u64 = 3;
+const REPAIR_INTERVAL_US: u64 = 5_000_000;
 
 /// The timers that have expired at one review.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,7 +53,7 @@ pub(super) struct ViewTimers {
     waiting_since_us: Option<u64>,
     has_commit_timer_expired: bool,
     has_work_timer_expired: bool,
-    repair_count: u32,
+    repair_budget: RateLimit,
     /// The last repair has moved the start of the commit timer here, also for the blocks that waited then.
     min_waiting_since_us: u64,
     /// When the first timer of the current view expired.
@@ -74,7 +76,7 @@ impl ViewTimers {
     pub fn reset_view(&mut self, now_us: u64) {
         (self.waiting_since_us, self.has_commit_timer_expired, self.has_work_timer_expired) =
             (Some(now_us), false, false);
-        self.repair_count = 0;
+        self.repair_budget = RateLimit::default();
     }
 
     /// Runs when this node begins to take part in the view of `context`.
@@ -130,11 +132,10 @@ impl ViewTimers {
     /// Runs when the leader has repaired the trees. Returns true if that has extended the commit timer.
     pub fn record_repair(&mut self, context: &ViewContext) -> bool {
         let min_wait_us = self.compute_view_timeout_us(context) / 4;
-        let is_extended =
-            self.repair_count < MAX_REPAIR_COUNT && self.has_waited_for(min_wait_us, context.now_us);
+        let is_extended = self.has_waited_for(min_wait_us, context.now_us)
+            && self.repair_budget.try_acquire(context.now_us, REPAIR_INTERVAL_US, REPAIR_BURST);
         if is_extended {
-            (self.min_waiting_since_us, self.repair_count) = (context.now_us, self.repair_count + 1);
-            self.waiting_since_us = Some(self.min_waiting_since_us);
+            (self.waiting_since_us, self.min_waiting_since_us) = (Some(context.now_us), context.now_us);
         }
         is_extended
     }

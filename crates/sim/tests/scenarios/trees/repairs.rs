@@ -131,7 +131,8 @@ fn trees_follow_the_measured_sites() -> TestResult {
     let options = LoadOptions { site_count: 3, ..build_options() };
     let mut cluster = options.build_cluster_from(build_tree_config(&options));
     cluster.start_and_warm_up()?;
-    run_load(&mut cluster, 400)?;
+    // The leader regroups before there is any load.
+    cluster.run_for(2 * SECOND_US)?;
     let distant_count = cluster.count_messages(|Envelope { sender, recipient, message }| {
         matches!(message, Message::ChildCut(_)) && sender % 3 != recipient % 3
     });
