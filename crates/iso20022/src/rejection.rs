@@ -54,6 +54,8 @@ pub enum Reason {
     /// The history has no recent credit that the return can pay back.
     OriginalNotFound,
     AmountExceedsOriginal,
+    /// The transfer would have to wait, which the limits of the queue do not allow.
+    QueueFull,
     /// The message of the rejection states the cause.
     Other,
 }
@@ -63,7 +65,7 @@ impl Reason {
     pub fn get_iso_code(self) -> &'static str {
         match self {
             Self::Malformed | Self::TooLarge => "FF01",
-            Self::InsufficientFunds => "AM04",
+            Self::InsufficientFunds | Self::QueueFull => "AM04",
             Self::DuplicateMessage => "DU01",
             Self::DuplicateTransfer => "AM05",
             Self::RepeatedIdentifier | Self::PossibleDuplicate => "DU03",

@@ -52,7 +52,7 @@ impl PaymentStatus {
                 };
             }
             Outcome::QueueFull => {
-                (Reason::InsufficientFunds, "the transfer cannot settle now, and the queue cannot take it")
+                (Reason::QueueFull, "the transfer cannot settle now, and the queue cannot take it")
             }
             Outcome::WaitingUetr => {
                 (Reason::RepeatedIdentifier, "a transfer with this UETR waits in the queue")

@@ -172,8 +172,11 @@ fn transaction_id_of_a_later_transfer_of_a_batch_is_free_after_its_cancellation(
     let cluster = start_unfunded();
     let gateway = cluster.start_gateway(0);
     queue_message(&gateway, "both", &build_pacs_without_uetrs("both", &[(1, 10), (2, 10)]));
-    assert_eq!(gateway.withdraw_payment("both").status, 200);
     fund_bank(&cluster, 1000);
+    wait_until(|| get_report(&gateway, "both")["transfers"][0]["status"] == "settled");
+    assert_eq!(gateway.withdraw_payment("both").status, 200);
+    fund_bank(&cluster, 2000);
+    assert_eq!(gateway.post_xml("", &build_pacs_without_uetrs("copy", &[(1, 10)])).list_codes(), ["AM05"]);
     let correction = build_pacs_without_uetrs("correction", &[(2, 10)]);
     assert_eq!(gateway.post_xml("", &correction).list_codes(), ["ACSC"]);
 }
@@ -398,6 +401,18 @@ fn message_without_an_id_keeps_its_id_while_it_waits_and_after_its_cancellation(
     fund_bank(&cluster, 1000);
     assert_eq!(gateway.post_xml("queue=true", &message).list_codes(), ["DS02"]);
     assert_eq!(gateway.get_euro_balance(), 1000);
+    assert_eq!(gateway.post_xml("", &build_single("named", 1, 10)).list_codes(), ["ACSC"]);
+}
+
+#[apply(register_test!)]
+fn transfer_over_the_limit_of_the_queue_is_reported_as_queue_full() {
+    let cluster = start_unfunded();
+    let gateway = cluster.start_gateway(0);
+    let transfers = Vec::from_iter((1..=513).map(|uetr_number| (uetr_number, 1)));
+    queue_message(&gateway, "large", &build_pacs("pacs.008", "large", &transfers));
+    let transfers = &get_report(&gateway, "large")["transfers"];
+    assert_eq!([&transfers[511]["reason"], &transfers[512]["reason"]], ["queued", "queue_full"]);
+    assert_eq!(gateway.get_path("/v1/payments/large?format=pacs002").list_codes()[511..], ["PDNG", "AM04"]);
 }
 
 #[apply(register_test!)]
