@@ -274,10 +274,13 @@ fn catch_up_is_as_fast_if_the_peers_use_smaller_blocks() -> TestResult {
     let mut cluster = Cluster::new(config, 1);
     cluster.start_and_settle()?;
     commit_batches(&mut cluster, 200, 40)?;
+    // The simulator reports one crash in four up to 300 ms late, and delays the next connection as long.
     cluster.break_disk(NODE, DiskFault::Empty);
+    cluster.run_for(SECOND_US)?;
     let equal_us = measure_catch_up(&mut cluster, 5 * SECOND_US)?;
     cluster.settle()?;
     cluster.break_disk(NODE, DiskFault::Empty);
+    cluster.run_for(SECOND_US)?;
     cluster.set_settings(NODE, own_settings);
     measure_catch_up(&mut cluster, equal_us + 10 * MILLISECOND_US).map(drop)
 }
