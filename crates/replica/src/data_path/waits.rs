@@ -3,9 +3,9 @@
 use meridel_types::{ErrorCode, Item};
 
 use crate::{
-    Fallible, Message, Replica, SizeClass, Store, Work,
+    Fallible, LaneId, Message, Replica, SizeClass, Store, Work,
     data_path::{inline_work::Duty, lanes::compute_metering_us, timing::select_reached_value},
-    ordering::chain::Chain,
+    ordering::chain::{Block, Chain},
 };
 
 /// An own lane that has stalled for this many timeouts of waiting work starts again.
@@ -116,8 +116,17 @@ impl<S: Store> Replica<S> {
                 }
                 wait_us
             });
-        if self.outbox.review_own_lane(waits_us[0], limits, lacks_cuts(&self.chain, self.view.number), now_us)
-        {
+        let own_lane = self.find_voter(self.config.bank).map(|voter| LaneId::new(voter, SizeClass::Small));
+        let is_named =
+            |block: &Block| block.get_held_ranges().iter().any(|range| Some(range.lane) == own_lane);
+        if waits_us[0] < limits.proposal_us && self.chain.get_blocks().any(is_named) {
+            self.outbox.end_bypass();
+        } else if self.outbox.review_own_lane(
+            waits_us[0],
+            limits,
+            lacks_cuts(&self.chain, self.view.number),
+            now_us,
+        ) {
             self.count_event("bypassed_lanes");
         }
         waits_us[0].max(waits_us[1]).max(self.measure_credit_wait_us())

@@ -690,7 +690,8 @@ impl Outbox {
         // A leader that delays every lane is replaced before this. An earlier bypass would hide its delay from the timers.
         let is_omitted = wait_us >= limits.timeout_us * 5 / 4
             || (lacks_cuts
-                && wait_us >= limits.proposal_us * 2 / 3
+                && self.measure_wait_us(now_us) >= Some(limits.proposal_us * 5 / 4)
+                && now_us >= self.own_lane_resolved_us + limits.proposal_us
                 && now_us < self.last_commit_us + MAX_BYPASS_COMMIT_GAP_US);
         let (was_bypassing, own_bank) = (self.is_bypassing(now_us), self.own_bank);
         if (is_omitted && !self.is_congested(now_us)) || (was_bypassing && lacks_cuts) {
@@ -703,6 +704,11 @@ impl Outbox {
             self.repeat_class_placements(SizeClass::Small, |carrier| carrier == own_bank, now_us);
         }
         is_new
+    }
+
+    /// Runs while the leader's cuts name the own small lane.
+    pub fn end_bypass(&mut self) {
+        self.bypass_until_us = 0;
     }
 
     pub fn is_bypassing(&self, now_us: u64) -> bool {
