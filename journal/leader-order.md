@@ -21,7 +21,7 @@ Figures are the simulated p99 of 10 s in ms, for the five worst strategies, from
 Under a uniform order, a faulty leader starts a run of 2 or more in 20% of cases, of 3 in 3.4%, and of 7 once in 594,000. A unit test checks these shares.
 **A coalition that chooses its members after reading the order still gets 1.2 s in that one rotation.** No public order prevents it, since a voter can behave until its turn. Strategies are placed that way by default, so the tests still meet the worst case. `rotation_offset` places them for another rotation.
 
-The shuffle also changes whom a strategy's placement selects after an exclusion. `forged-forward-flood`, which fills the downlinks of some honest banks, rose from a p99 of 1,592 and 1,064 to 4,171 and 2,988 (4 s, two seeds). Its worst bank waited over 3 s before too. This was not traced.
+The shuffle also changes whom a strategy's placement selects after an exclusion. `forged-forward-flood`, which fills the downlinks of some honest banks, rose from a p99 of 1,592 and 1,064 to 4,171 and 2,988 (4 s, two seeds). Its worst bank waited over 3 s before too. [stalling-owners.md](stalling-owners.md#a-leader-that-floods-or-omits-an-owner) has the cause and the fix.
 
 ## Details
 
@@ -30,4 +30,4 @@ The shuffle also changes whom a strategy's placement selects after an exclusion.
 - A vote needs the leader of its view, so the signer caches the current and the next rotation. Another view costs two shuffles, which is linear in n and needs no hash.
 - The epoch's first rules fix the order, and the upgrade to version 4 closes its epoch. An order that changed within an epoch would give one view two leaders.
 
-Two simulator tests had depended on the order by chance. One waited seven terms for a given leader, which can now take two rotations. The other, `catch_up_is_as_fast_if_the_peers_use_smaller_blocks`, is unchanged and still depends on chance: the simulator reports one crash in four up to 300 ms late, and the test fails if only its second restart draws a long delay.
+Two simulator tests had depended on the order by chance. One waited seven terms for a given leader, which can now take two rotations. The other, `catch_up_is_as_fast_if_the_peers_use_smaller_blocks`, failed if only its second crash was reported late, as the simulator does with one in four. It now waits for that report, and has 15 ms or more to spare in 16 seeds.

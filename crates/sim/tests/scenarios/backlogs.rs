@@ -140,3 +140,24 @@ fn a_voter_with_late_blocks_and_too_few_votes_needs_only_certificates() -> TestR
     );
     Ok(())
 }
+
+/// The search found this. If the voters without cuts bypass lanes that still commit, only faulty carriers are left.
+#[test]
+fn owners_without_cuts_keep_a_lane_that_the_leader_serves() -> TestResult {
+    let strategy = r#"{
+        "placement": {"voter_percent":100,"first_offset":0,"stride":1,"excluded_percent":100,"rotation_offset":1},
+        "budget_mbit_s": 4,
+        "rules": [
+            {"peers":"upcoming_leaders","action":{"outgoing":{"kind":"proposal","filter":{"drop":{"percent":100}}}}},
+            {"condition":"following","action":{"incoming":{"kind":"any","filter":{"throttle":{"interval_ms":45,"count":1}}}}}
+        ]
+    }"#;
+    let options =
+        LoadOptions { voter_count: 9, site_count: 5, batches_per_s: 300, duration_s: 2, ..build_options(30) };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    cluster.set_strategy(&serde_json::from_str(strategy).unwrap())?;
+    let report = cluster.run_load(&options, |_, _| Ok(()))?;
+    assert!(report.total.latencies.max_us < 600 * MILLISECOND_US, "{report}");
+    Ok(())
+}
