@@ -40,8 +40,27 @@ A test found that such a payment kept its old cause in its report; it now gets t
 | A direct client | 74, 74, 78 | 80, 80, 85 | 81, 81, 87 |
 
 So the target of 1.5 times a direct client's p99 holds once payments flow, and **is missed for a short run as a whole**. The first payments after a start or an idle second wait for up to two rounds, and a streak is known only in the third: about 0.4 s, or 3% of this run.
-Two remedies are not built. Reads while the gateway is idle would widen the second in which a payment is signed into an outage to all times. A ledger that records every bank's last batch would save the first rounds.
+Two remedies were not built then. Reads while the gateway is idle would widen the second in which a payment is signed into an outage to all times. A ledger that records every bank's last batch would save the first rounds.
 
 On a shared machine with a busy disk, p50 was 118 ms, and 94 ms with all files on a RAM disk. A payment waits for three commits of two syncs each; queueing its check behind its admission would save one.
 
 The bound of 1,024 payments in flight would have capped the rate at 10,000 a second with a latency of 100 ms. It is now 2 MiB, about what 20,000 transfers took before.
+
+## The first second, and a hop that came back
+
+Later runs had p50 97 ms and p99 250 to 319 ms, against a direct client's 74 and 80. I blamed the syncs, and was wrong: p50 was 97 ms on a RAM disk too. The times of single payments showed three causes.
+
+| Cause | Change | p50 / p99 of the whole run, ms |
+|---|---|---|
+| | Before | 107-113 / 279-319 |
+| A streak began with its first batch, so a process needed three rounds to have one. The check also waited for the sync of the admission, and for that of the previous check. | A streak starts after the last other batch. A payment is queued, and checked, before its sync ends; it is signed only after both. | 104-109 / 263-274 |
+| The lab sent load as soon as the port was open, before the gateway's first read, members and scan. | It waits for `/healthz`, as a load balancer does. **This changes the benchmark**, also for the old program. The optimistic range of the next row was in this run too. | 109 / 144; RAM disk 97 / 115 |
+| A gateway's batches are twice the size of a direct client's. Above 25 KiB in flight its node handed some to another site, and each of those delayed the whole chain behind it. | A chain may stay in its own lane, by that lane's measured preference, and a lane's optimistic range follows its own rate. | 86-90 / 127-146; RAM disk 78 / 104 |
+
+These ran on a machine with a load average of 40 to 160, one to three times each. A direct client had 76 / 86 to 132 in them, and p99 was 1.44, 1.35 and 1.11 times its own in the last three pairs. Release 0.4.0 had 385-450 / 544-671.
+The first change looked useless by itself, because the lab's early start hid it; I did not run the lab's change without it. With both, the first payment takes 147 ms, and those from 100 ms on take the usual time.
+
+- **Each bank's last batch is now in the state**, which the table above had rejected. It is one map entry for each batch, and one hash of 28 bytes a bank for each block. Its cost at the highest rates is not measured. I first recorded it under earlier rules too, which [split the nodes at an upgrade](bugs/streaks-before-upgrade.md).
+- A gateway that has paid nothing since its start still signs nothing on an old read, so its payments stay withdrawable in an outage.
+- The preference for the own lane [had been limited to high rates](stalling-owners.md), since it raised p99 under a flood. So only chains get it at any rate. That attack was not measured with chains.
+- Not built: answering before the sync of the result. It would save one sync, but the callbacks of earlier requests could queue the finished payment again.

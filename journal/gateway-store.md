@@ -50,6 +50,7 @@ I first guessed that `write_bytes` overstated the writes by whole folios. `wchar
 - The store is compared with a map through rollbacks, restarts and a second process, and every byte of a small store is flipped in turn.
 - The old and the new programs got the same generated histories, with small pools of ids, UETRs and transaction ids, files of 10,000 rows, withdrawals, a second journal, kills during requests, restores and jumps of up to 50 days. In four histories of 1,900 steps in all, one answer differed: the old gateway gave 202 for a large file that it had not settled within the wait.
 - Journals that each of the four releases had written, with 120,100 transfers, were converted after three full disks and 19 kills at growing delays, and gave every result again. So did the backups of 0.3.0 and 0.4.0. Those two shrank from 195 to 51 MiB.
+- The tests now interrupt the conversion of each release's journal and backup at every sync, and at its writes by a kill or a full disk. That found [one bug](bugs/interrupted-conversion-forgets-backup.md).
 
 ## Result
 
@@ -64,8 +65,9 @@ Its journal is that of 2cb60cb, and its nodes lack the changes between the two. 
 | 100 files of 1,000 rows a second for 4 s | 178 to 212 of 400 within the senders' timeout | All, with p99 78, 152 and 95 ms |
 | 300 such files a second for 5 s | Not run | All within 14 s, but only 64 a second while new ones arrived (one run) |
 
-**The run of 5.3 million payments through a gateway has no result.** It was to offer 10,000 a second for 530 s, and reached my time limit of 660 s before its report. I do not know whether the gateway fell behind, the host's
-contention slowed it, or the history check took the rest. So the rate, the memory and the restart of a whole gateway at that size are unmeasured. `benchmarks/gateway endurance` repeats it.
+**The run of 5.3 million payments through a gateway reached my time limit of 660 s before its report.** A profile later showed why: the lab's history check verifies each signature on one thread, which adds about half of the load's time.
+On a busy machine, 1 million payments at 10,000 a second all settled with p99 499 ms, 4 cores and 519 MiB (RAM disk), and the journal's thread was 71% busy. A run of 600,000 on the disk wrote 5.3 kB for each, and once stalled for 3 s, for a cause that I did not find.
+After it, a restart settled a payment within 0.1 s, and 10,000 open requests took 522 MiB.
 
 The journal alone (`time_journal`, one run on the shared machine) kept its rate: in each of the first eight half millions it took 9,688 to 11,475 payments a second, 10,306 in the first and 10,976 in the eighth.
 Its thread went from 73 to 88 us for each, and the peak memory to 848 MiB. It wrote 8.1 to 11.5 kB for each, so **the budget of 8 kB is missed** there. I have not separated the log, its checkpoints and the merges in that figure.

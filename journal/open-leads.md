@@ -21,4 +21,4 @@ Model testers of the fixes for 0.5.0 saw each of these once:
 
 Later work left these, without a test:
 
-- A held return once had no report (404) on its tenth day. 126 repeats were correct.
+- A held return once had no report (404) on its tenth day. 126 repeats were correct. By reading, a report is deleted only `retention_days` after its result, and a return that got 503 from its search of the history was never accepted.

@@ -8,4 +8,6 @@
 | A payment waited behind a later one with a signed copy. That signature ended, and the later one then waited behind the first. | A day | The second hold releases the first. |
 | A [revoked signature](copy-behind-killed-submit.md) still counted | Until its expiry | It counts as absent. |
 
+After the fixes, six runs of 35 s with 47,000 messages in all, copies, holds, 2,500 withdrawals, halts, and kills of the gateway and the nodes left nothing pending. I did not run them before the fixes.
+
 **Tests.** `check_that_an_ended_withdrawal_request_has_outdated_holds_no_payment` and `two_copies_do_not_wait_for_each_other`.
