@@ -64,6 +64,8 @@ const CHAIN_PREFERENCE_BYTES: u64 = 128 << 10;
 const OWN_HUB_PREFERENCE_BYTES: u64 = 1 << 10;
 /// Ranks a carrier that stalls or withholds its lane behind a saturated one.
 const UNRELIABLE_PENALTY_BYTES: u64 = 4 << 20;
+/// With trees, the voters take turns at being asked about a large lane, or its owner would spend its link on that.
+const MAX_REMINDED_COUNT: usize = 64;
 const MAX_HANDOFF_BYTES: usize = 256 << 10;
 /// What an invalid batch costs its owner beyond its bytes, for the signature checks that find it.
 const REJECTION_COST_BYTES: u64 = 16 << 10;
@@ -544,6 +546,20 @@ impl<S: Store> Replica<S> {
         {
             let banks = match self.lanes.count_own_bytes(SizeClass::Large) {
                 0 if self.overlay.has_trees() => self.list_hubs_and_leader(leader),
+                // The replies would report little, and a leaf's link may be slow.
+                _ if !self.owns_lanes()
+                    && !has_started
+                    && self.lanes.should_skip_reminder(self.packets.get_median_queues_us().1) =>
+                {
+                    Vec::new()
+                }
+                _ if self.overlay.has_trees() => {
+                    let groups = self.epoch.other_voters.chunks(MAX_REMINDED_COUNT);
+                    let turn = self.lanes.take_reminder_turn(groups.len());
+                    let mut banks = Vec::from_iter(groups.skip(turn).take(1).flatten().copied());
+                    banks.extend(self.list_hubs_and_leader(leader).into_iter().filter(|_| self.owns_lanes()));
+                    banks
+                }
                 _ => self.epoch.other_voters.clone(),
             };
             banks.into_iter().for_each(|bank| self.packets.request_reply(bank, spacing_us));

@@ -226,6 +226,17 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Runs after a ping.
+    pub(crate) fn repeat_health_report(&mut self, bank: BankId) {
+        let now_us = self.now.monotonic_us;
+        if let Some(peer) = self.peers.by_bank.get_mut(&bank).filter(|peer| now_us >= peer.next_report_us)
+            && self.overlay.has_trees()
+        {
+            peer.next_report_us = now_us + REPORT_INTERVAL_US;
+            self.send_health_report(vec![bank]);
+        }
+    }
+
     pub(crate) fn handle_health_report(
         &mut self,
         sender: BankId,
@@ -301,7 +312,7 @@ impl<S: Store> Replica<S> {
         self.review_clock();
         self.review_quorum();
         let report = (self.get_own_state(), self.has_full_history());
-        // With trees each ping repeats the report, because a burst to every member would hold up a hub's blocks.
+        // With trees a ping repeats the report, because a burst to every member would hold up a hub's blocks.
         let is_repetition_due = now_us >= self.health.next_report_us && !self.overlay.has_trees();
         let has_clock_stepped = std::mem::take(&mut self.health.has_clock_stepped);
         if self.health.report.replace(report) != Some(report) || has_clock_stepped || is_repetition_due {

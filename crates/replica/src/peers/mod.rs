@@ -39,6 +39,8 @@ pub(crate) struct Peer {
     pub is_lagging: bool,
     pub reported_state: Option<MemberState>,
     pub has_full_history: bool,
+    /// With trees, the first ping from then on repeats this node's health report.
+    pub next_report_us: u64,
     /// From the first health report on the current connection.
     pub prefers_lanes: Option<bool>,
     /// The oldest claim that this node has not reached, and when it arrived.
@@ -163,9 +165,7 @@ impl<S: Store> Replica<S> {
         if let Some((bank, _)) = next {
             self.peers.last_pinged[usize::from(is_voter)] = Some(bank);
             self.send_ping(bank);
-            if self.overlay.has_trees() {
-                self.send_health_report(vec![bank]);
-            }
+            self.repeat_health_report(bank);
         }
     }
 

@@ -62,6 +62,9 @@ const MAX_POSITION: u64 = 1 << 62;
 const MAX_SUCCESSOR_COUNT: usize = 1024;
 /// The interval at which unanswered lane data is asked about, and acknowledgments are repeated.
 const REPEAT_INTERVAL_US: u64 = 100_000;
+const FULL_LINK_QUEUE_US: u64 = 10_000;
+/// The samples of the queue must not expire meanwhile.
+const REMINDERS_PER_FULL_LINK_REMINDER: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Quorums {
@@ -154,6 +157,8 @@ pub(crate) struct Lanes {
     reported: (Option<usize>, Vec<u64>),
     next_report_us: u64,
     next_reminder_us: u64,
+    reminder_count: usize,
+    skipped_reminder_count: usize,
     salt: [u8; 16],
 }
 
@@ -188,6 +193,8 @@ impl Lanes {
             reported: (None, Vec::new()),
             next_report_us: 0,
             next_reminder_us: 0,
+            reminder_count: 0,
+            skipped_reminder_count: 0,
             salt: std::array::from_fn(|index| seed.0[index]),
         };
         if own_index.is_some() {
@@ -462,6 +469,20 @@ impl Lanes {
             self.next_reminder_us = now_us + REPEAT_INTERVAL_US;
         }
         is_due && self.has_own_work()
+    }
+
+    /// Returns true for most reminders while the uplink is full.
+    pub fn should_skip_reminder(&mut self, outbound_queue_us: u64) -> bool {
+        let is_full = outbound_queue_us > FULL_LINK_QUEUE_US;
+        self.skipped_reminder_count =
+            (self.skipped_reminder_count + 1) % REMINDERS_PER_FULL_LINK_REMINDER * usize::from(is_full);
+        self.skipped_reminder_count > 0
+    }
+
+    /// Returns which of `group_count` groups of voters is reminded next.
+    pub fn take_reminder_turn(&mut self, group_count: usize) -> usize {
+        self.reminder_count += 1;
+        self.reminder_count % group_count.max(1)
     }
 
     /// Returns the data that `voters` may get now, each message with its recipients.
