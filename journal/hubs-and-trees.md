@@ -17,7 +17,7 @@ The second path is to be deleted only once trees have beaten it on 151 machines,
 
 ## What exists
 
-All of it is behind `Settings::hub_count`, which only the simulator sets. [The rules](../docs/protocol.md#trees).
+This section and the next describe the first version, which only the simulator could select. [Lanes with trees](tree-lanes.md) has what followed, and docs/protocol.md [the rules](../docs/protocol.md#trees).
 
 | | Rule of the design | State |
 |---|---|---|
@@ -55,9 +55,3 @@ An aggregate can leave after its sender's timeout, so the checker does not yet t
 Look first at `the_monitor_convicts_an_equivocating_leader_and_a_double_voter`: no proof arose, perhaps because the adversary does not edit a child's cut, or because hubs compare no aggregates. The known issue on large batches and saturated processors did not show with trees, which forward every batch over 8 KiB; that may be its fix.
 
 **A hub that forges its children's cuts** cost no view and got nobody muted, but its children's clients waited up to 1.1 s for pulls. Only a swap will end that.
-
-## Next
-
-1. The table as a signed message, with swaps and the direct fallback. `OverlayTable` already allows any voter as a hub, and `Lanes::set_table` applies a new one; a change within an epoch must also rebuild `Quorums`, the collector and the outbox's placements.
-2. The view timers assume that every voter hears every other. They have not been adapted.
-3. A lane's id has one byte for its owner, and each node scans two lanes for each voter. Index lanes by hub for more than 256 voters.
