@@ -19,6 +19,7 @@ Each file records one design decision: the problem, every option with its number
 - [The queue, offsetting and payment versus payment](queue-and-offsetting.md)
 - [The order of leaders](leader-order.md)
 - [Detecting a silent leader or carrier](silent-leaders.md)
+- [The longest waits, and why some miss their targets](longest-waits.md)
 - [When a commit vote leaves](commit-votes.md)
 - [A replay that outruns the load](catch-up-under-load.md)
 

@@ -53,7 +53,7 @@ The limit is now 60% of the view timeout, about 170 ms, with the allowances abov
 | `read-marker-flood`, three seeds | 140 to 159 | 145 to 216 |
 
 Over 10 s, in an order whose next leader is correct, as in 80% of orders, the p99 is 257 for `silent-leaders`, 255 for `small-batch-flood`, 213 for `false-cut-ranges` and **333** for `forged-batch-flood` (one run each; before: 320, 345, 339 and 339).
-Runs of two and three faulty leaders cost 441 to 491 and 595 over 3 s. No report helps against `forged-batch-flood`; the cause was not traced.
+Runs of two and three faulty leaders cost 441 to 491 and 595 over 3 s. No report helps against `forged-batch-flood`: its leader floods only about nine voters, which are too few for 2f + 1 reports. Their complaints end the view 235 ms after their first report.
 
 ## All strategies
 
