@@ -58,7 +58,8 @@ In the first of those the drill killed another voter, saw no new receipt for 130
 | 140 to 164 | 700 to 43,000 | The three intact ones have the same size and view, and get few requests. A certificate has the paused voter's vote. |
 
 So consensus worked in that run, and the kill was not the trigger. [The generator had collapsed](bugs/generator-collapse.md). Neither history check finished.
-A pause of 60 s at 30,000 a second passed, and the node voted after 26 s.
+Since that fix the load lasts, in two runs with 100,000 single transfers a second on a RAM disk and a busy machine. The voter voted after 37 s in one, **and had not caught up after 60 s in the other**.
+Both were stopped during the history check, of 10.7 and 12.2 million entries. A pause of 60 s at 30,000 a second passed, and the node voted after 26 s.
 
 ## What failed
 

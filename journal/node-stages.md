@@ -74,6 +74,20 @@ Each batch then armed the timer of the chunk interval; a lone batch no longer do
 
 **Two cores gain nothing under overload.** On that machine, at 70,000 batches/s offered, four voters carried 45,500 and 45,300, against 45,000 and 43,300 before. A node's memory was 390 MiB against 245.
 
+### Twice the capacity
+
+Four real voters at four sites, on one core each, so that the generator outruns them. Three banks send the load for 8 s and drop what is refused, and a fourth sends 1,000 batches/s throughout.
+One run each, without LTO, on a machine with a load average of 130 to 200. The last row's generator ran up to 0.8 s late.
+
+| Offered by the three | Their receipts a second: mean; least | Their p50 / p99 | Refusals, p50 / p99 | The fourth: p99; p50 / p99 in the second and the third second afterwards |
+|---|---|---|---|---|
+| 20,000 | 19,800; 18,300 | 90 / 144 | None | 122; 75 / 84, 75 / 81 |
+| 35,000 | 26,500; 23,300 | 462 / 3,361 | 397 / 3,178 | 554; 78 / 131, 76 / 89 |
+| 55,000 | 26,000; 21,000 | 579 / 1,501 | 340 / 2,040 | 699; 80 / 94, 78 / 90 |
+| 70,000 | 24,800; 19,200 | 757 / 3,068 | 508 / 3,228 | 757; 99 / 135, 83 / 106 |
+
+The mean rate holds, no view ends, and the usual latency returns within 2 to 3 s. **Refusals are not quick**, and at 55,000 the fourth bank had 155 of its own. A batch may wait 0.75 s for a lane before its refusal; I have not traced the rest.
+
 ## What failed
 
 - **Load by CPU time alone.** I expected an ordering thread above 45% to mean load. Four local voters at 2,000 batches/s are at 65 to 70%, because tiny blocks follow each other
