@@ -273,7 +273,9 @@ impl ViewTimers {
             self.queued_until_us = context.now_us + context.base_timeout_us;
         }
         let factor = if context.now_us < self.queued_until_us { QUEUED_HANDOVER_FACTOR } else { 1 };
-        waits.own_us >= limits.proposal_us && self.lateness.get_overdue_us() >= factor * limits.timeout_us / 4
+        // Without lanes, an earlier handover keeps staged batches on slow links from being ordered.
+        let overdue_limit_us = factor * limits.timeout_us / if context.has_lanes { 4 } else { 2 };
+        waits.own_us >= limits.proposal_us && self.lateness.get_overdue_us() >= overdue_limit_us
     }
 
     /// Adjusts the backoffs. A quick view change shows that the leader was slow and the network was not.
