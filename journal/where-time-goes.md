@@ -208,6 +208,15 @@ In each churn run one voter started 10 s late, checked seven epochs, and had rec
 A typical batch with trees took 67 to its proposal, 46 to prepare, 5 to sync and 46 to commit. Blocks committed at half / 90% / the last of the machines after 120 / 128 / 350.
 **That is no win under churn.** Trees lost in the first second, and at changes of the table that no fault had caused. With frozen voters they made 18 repairs in 10 s, and never settled.
 
+## Question 9
+
+A saturated leader now resigns, an idle node probes its uplink before the first load, and waiting batches follow a move. All three concern differences between machines.
+Do 31 machines of 8 cores now hold both target rates for 60 s, beside Jolteon, and what does a paused site cost?
+
+## Question 10
+
+The trees now regroup before there is load, and spare parents that are only slow; both were fitted in the simulator to the logs of question 8. Do they now win on 151 machines?
+
 ## What stands in the way
 
 1. **A busy bank on a slow node.** A quorum commits a block in 75 to 86 ms, whatever the last machines do. But at 150,000 the largest bank had a p99 of 10 s and six others of 1.7 to 3.9 s, against 0.5 s for the median bank.
