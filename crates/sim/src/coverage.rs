@@ -50,7 +50,6 @@ const REQUIRED_COUNTERS: &[&str] = &[
     "data_losses",
     "epoch_changes",
     "execution_jobs",
-    "failed_relays",
     "fences",
     "fences_on_closing_state",
     "fetched_entries",
@@ -73,8 +72,6 @@ const REQUIRED_COUNTERS: &[&str] = &[
     "proposed_closing_descendants",
     "range_pulls",
     "recoveries_across_boundary",
-    "relayed_blocks",
-    "repaired_deliveries",
     "sent_aggregates",
     "sent_view_openers",
     "skipped_batches",
@@ -84,6 +81,8 @@ const REQUIRED_COUNTERS: &[&str] = &[
     "synced_pages",
     "synced_read_markers",
     "throttled_peers",
+    "tree_fallbacks",
+    "tree_repairs",
     "views_entered_by_certificate",
 ];
 

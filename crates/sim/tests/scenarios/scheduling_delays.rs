@@ -1,6 +1,5 @@
-//! Nodes without lanes that wait for a processor, as many do on one machine.
+//! Nodes with trees that wait for a processor, as many do on one machine.
 
-use meridel_replica::VoteRouting;
 use meridel_sim::{LoadOptions, MILLISECOND_US, Violation};
 
 use crate::support::*;
@@ -25,7 +24,7 @@ fn measure_commits(scenario: Scenario) -> Result<Vec<usize>, Violation> {
     let Scenario { ping_interval_ms, leader_term_ms, sender_count, crash_seconds } = scenario;
     let options = LoadOptions {
         voter_count: VOTER_COUNT,
-        vote_routing: Some(VoteRouting::Relays),
+        hub_count: Some(4),
         site_count: 1,
         link_mbit_s: None,
         processor_cost_percent: 10,

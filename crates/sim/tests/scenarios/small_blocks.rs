@@ -1,6 +1,5 @@
-//! A low `target_block_bytes` without lanes.
+//! A low `target_block_bytes` with trees.
 
-use meridel_replica::VoteRouting;
 use meridel_sim::{Cluster, LoadOptions, MILLISECOND_US, OperationId, PROGRESS_TIMEOUT_US, Violation};
 
 use crate::support::*;
@@ -10,7 +9,7 @@ const VOTER_COUNT: usize = 29;
 fn start_with_small_blocks() -> Result<Cluster, Violation> {
     let options = LoadOptions {
         voter_count: VOTER_COUNT,
-        vote_routing: Some(VoteRouting::Relays),
+        hub_count: Some(8),
         site_count: 1,
         link_mbit_s: Some(10),
         ..LoadOptions::default()
