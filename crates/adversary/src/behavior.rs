@@ -27,7 +27,7 @@ pub enum Behavior {
     CensorProofs,
     /// Passes on each block without its justification, and each cut with other ranges and credit.
     ProposalTamperer,
-    /// Passes on nothing for others: no block for a child, no pulled range and no handoff.
+    /// Passes on nothing for others: no relayed message, no pulled range and no handoff.
     RelayDropper,
     /// Falsifies reads, receipts, history, epoch links, catch-up, pulls and its claimed progress.
     LyingServer,

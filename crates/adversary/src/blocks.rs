@@ -1,17 +1,24 @@
-//! Reads and replaces blocks in any of their forms: whole or as a cut.
+//! Reads and replaces blocks in any of their forms: whole, relayed, staged or as a cut.
 
 use std::{collections::VecDeque, sync::Arc};
 
-use meridel_replica::{Cut, Message, Proposal};
+use meridel_replica::{Cut, Message, Proposal, Relayed, StagedProposal};
 use meridel_types::{Hash, Header, Payload, Statement, VoteSignature};
 
 use crate::context::{Context, push_bounded};
 
-/// Returns the block in `message`. That of a cut has only its inline work as payload.
+/// Returns the block in `message`. That of a cut has only its inline work as payload, and a staged one lacks
+/// the batches that it names.
 pub fn find_proposal(message: &Message) -> Option<&Proposal> {
     match message {
         Message::Proposal(proposal) => Some(proposal),
         Message::Cut(cut) => Some(&cut.proposal),
+        Message::StagedProposal(staged) => Some(&staged.proposal),
+        Message::Relay(relay) => match &relay.message {
+            Relayed::Proposal(proposal) => Some(proposal),
+            Relayed::StagedProposal(staged) => Some(&staged.proposal),
+            Relayed::Certificate(_) => None,
+        },
         Message::Vote(_)
         | Message::CutPreview(_)
         | Message::Certificate(_)
@@ -33,10 +40,12 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::HandoverGrant { .. }
         | Message::LeaderReport { .. }
         | Message::Fragment(_)
+        | Message::Site(_)
         | Message::Overlay(_)
         | Message::LinkProbe(_)
         | Message::UtilizationRequest
         | Message::Utilization { .. }
+        | Message::Staging(_)
         | Message::Status(_)
         | Message::LaneData(_)
         | Message::LaneReference(_)
@@ -54,13 +63,32 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
     }
 }
 
+pub(crate) fn find_staged_proposal(message: &mut Message) -> Option<&mut Arc<StagedProposal>> {
+    match message {
+        Message::StagedProposal(staged) => Some(staged),
+        Message::Relay(relay) => match &mut relay.message {
+            Relayed::StagedProposal(staged) => Some(staged),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
 /// Puts `proposal` in place of the block in `message`, in the same form. A cut then names no range.
+/// A staged proposal still names its batches if `proposal` has the same payload hash.
 pub fn set_proposal(message: &mut Message, proposal: Arc<Proposal>) {
+    if let Some(staged) = find_staged_proposal(message)
+        && staged.proposal.header.payload_hash == proposal.header.payload_hash
+    {
+        Arc::make_mut(staged).proposal = Arc::unwrap_or_clone(proposal);
+        return;
+    }
     match message {
         Message::Cut(cut) => {
             let proposal = Arc::unwrap_or_clone(proposal);
             *cut = Arc::new(Cut { proposal, ranges: Vec::new(), credit_bytes: cut.credit_bytes });
         }
+        Message::Relay(relay) => relay.message = Relayed::Proposal(proposal),
         _ => *message = Message::Proposal(proposal),
     }
 }

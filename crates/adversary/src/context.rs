@@ -1,6 +1,6 @@
 //! The identity, keys and random numbers that the behaviors share.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{borrow::Cow, collections::VecDeque, sync::Arc};
 
 use meridel_replica::{Message, Routed, Vote};
 use meridel_types::{
@@ -72,6 +72,14 @@ impl Context {
     pub fn broadcast(&self, message: &Message, routed: &mut Vec<Routed>) {
         let route = |&recipient: &BankId| Routed::Outgoing { recipient, message: message.clone() };
         routed.extend(self.peers.iter().map(route));
+    }
+}
+
+/// Returns the message without its request to relay it.
+pub fn unwrap_relay(message: &Message) -> Cow<'_, Message> {
+    match message {
+        Message::Relay(relay) => Cow::Owned(relay.message.to_message()),
+        _ => Cow::Borrowed(message),
     }
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use meridel_replica::{
     Cut, CutPreview, Interceptor, LaneData, LaneRange, LaneReference, LinkProbe, Message, Now,
-    OverlayMessage, Progress, Proposal, PullRequest, Routed, SignedTable, SizeClass, SnapshotRequest, Status,
-    SyncResponse, TreeReport, Work,
+    OverlayMessage, Progress, Proposal, PullRequest, Relayed, Routed, SignedTable, SizeClass,
+    SnapshotRequest, StagedProposal, StagingMessage, Status, SyncResponse, TreeReport, Work,
 };
 use meridel_types::{
     AggregateSignature, Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate,
@@ -237,8 +237,28 @@ impl ExtremeValues {
         }
     }
 
+    fn mutate_staged_proposal(&mut self, staged: &mut StagedProposal) {
+        if self.context.random.random_bool(0.5) {
+            staged.batches.extend_from_within(..);
+            staged.batches.iter_mut().for_each(|(index, _)| *index = u32::MAX);
+        } else {
+            self.mutate_proposal(&mut staged.proposal);
+        }
+    }
+
     pub fn mutate_message(&mut self, message: &mut Message) {
         match message {
+            Message::Relay(relay) => match (self.context.random.random_bool(0.3), &mut relay.message) {
+                (true, _) => {
+                    relay.recipients =
+                        [&self.context.peers[..], &self.context.peers, &[self.context.bank]].concat()
+                }
+                (false, Relayed::Proposal(proposal)) => self.mutate_proposal(Arc::make_mut(proposal)),
+                (false, Relayed::StagedProposal(staged)) => {
+                    self.mutate_staged_proposal(Arc::make_mut(staged))
+                }
+                (false, Relayed::Certificate(certificate)) => self.mutate_certificate(certificate),
+            },
             Message::Proposal(proposal) => self.mutate_proposal(Arc::make_mut(proposal)),
             Message::Vote(vote) if self.context.random.random_bool(0.1) => {
                 vote.signature = self.context.voting_key.sign(&self.context.chain_id)
@@ -298,6 +318,7 @@ impl ExtremeValues {
                 }
             }
             Message::Fragment(fragment) => Arc::make_mut(fragment).offset = self.context.random.random(),
+            Message::Site(site) => *site = self.context.peers.first().copied(),
             Message::Cut(cut) => self.mutate_cut(Arc::make_mut(cut)),
             Message::CutPreview(preview) => {
                 let CutPreview { parent_height, time_ms, ranges, .. } = Arc::make_mut(preview);
@@ -374,13 +395,22 @@ impl ExtremeValues {
             Message::RepairRequest(range) | Message::RepairResponse { range, .. } => {
                 self.mutate_fields(&mut [&mut range.position, &mut range.offset])
             }
+            Message::StagedProposal(staged) => self.mutate_staged_proposal(Arc::make_mut(staged)),
+            Message::Staging(message) => {
+                if let StagingMessage::Inventory(inventory) = &mut **message {
+                    inventory.held.iter_mut().for_each(|(_, byte_count)| *byte_count = u32::MAX);
+                    inventory.offered.push(self.context.chain_id);
+                }
+            }
             Message::UtilizationRequest => {}
             Message::Utilization { percent } => *percent = u8::MAX,
             Message::LinkProbe(probe) => match Arc::make_mut(probe) {
                 LinkProbe::Request { sent_us, .. } => self.mutate_fields(&mut [sent_us]),
                 LinkProbe::Reply { sent_us, received_us } => self.mutate_fields(&mut [sent_us, received_us]),
             },
-            Message::HealthReport { is_full, .. } => *is_full = !*is_full,
+            Message::HealthReport { is_full, prefers_lanes, .. } => {
+                (*is_full, *prefers_lanes) = (!*is_full, !*prefers_lanes)
+            }
             Message::SyncResponse(response) => self.mutate_sync_response(Arc::make_mut(response)),
             Message::RecoveryRequest { progress, .. } => self.mutate_progress(progress),
             Message::RecoveryAnswer(answer) => {

@@ -12,7 +12,7 @@ use meridel_types::{
 
 use crate::{
     blocks::{find_proposal, set_proposal},
-    context::{Context, NO_DEADLINE, push_bounded},
+    context::{Context, NO_DEADLINE, push_bounded, unwrap_relay},
 };
 
 /// A recent block, with its prepare votes.
@@ -118,7 +118,7 @@ impl Interceptor for ForkingLeader {
             Routed::Outgoing { message, .. } => (self.context.bank, message),
         };
         self.record_votes(sender, inner);
-        self.record_certificates(inner);
+        self.record_certificates(&unwrap_relay(inner));
         if let Routed::Outgoing { message, .. } = &mut message
             && let Some(proposal) = find_proposal(message)
             && let Some(fork) = self.build_fork(proposal)

@@ -53,7 +53,7 @@ fn build_with_context(behavior: Behavior, mut context: Context) -> Box<dyn Inter
         Behavior::CensorBank(bank) => Box::new(CensoringLeader::new(context, CensoredWork::Batches(bank))),
         Behavior::CensorProofs => Box::new(CensoringLeader::new(context, CensoredWork::Proofs)),
         Behavior::ProposalTamperer => Box::new(proposal_tamperer::ProposalTamperer::new(context)),
-        Behavior::RelayDropper => Box::new(relay_dropper::RelayDropper),
+        Behavior::RelayDropper => Box::new(relay_dropper::RelayDropper::default()),
         Behavior::LyingServer => Box::new(lying_server::LyingServer::new(context)),
         Behavior::SilentOnceFlagged => Box::new(silent_once_flagged::SilentOnceFlagged::new(context.bank)),
         Behavior::ExtremeValues => Box::new(extreme_values::ExtremeValues::new(context)),

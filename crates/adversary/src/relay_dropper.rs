@@ -5,14 +5,22 @@ use meridel_types::api::NodeStatus;
 
 use crate::context::NO_DEADLINE;
 
-pub struct RelayDropper;
+#[derive(Default)]
+pub struct RelayDropper {
+    /// Without lanes, a handoff is work for a leader.
+    has_lanes: bool,
+}
 
 impl Interceptor for RelayDropper {
-    fn handle_message(&mut self, _now: Now, message: Routed, routed: &mut Vec<Routed>) {
-        if let Routed::Incoming { message: Message::PullRequest(_) | Message::Handoff { .. }, .. }
-        | Routed::Outgoing { message: Message::ChildCut(_), .. } = message
-        {
-            return;
+    fn handle_message(&mut self, _now: Now, mut message: Routed, routed: &mut Vec<Routed>) {
+        match &mut message {
+            Routed::Incoming { message: Message::Relay(relay), .. } => relay.recipients.clear(),
+            Routed::Incoming { message: Message::PullRequest(_), .. } => return,
+            Routed::Incoming { message: Message::Handoff { .. }, .. } if self.has_lanes => return,
+            Routed::Outgoing { message: Message::Status(status), .. } => {
+                self.has_lanes = status.lanes.is_some()
+            }
+            _ => {}
         }
         routed.push(message);
     }

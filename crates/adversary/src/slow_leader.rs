@@ -24,7 +24,11 @@ impl Interceptor for SlowLeader {
         if matches!(
             message,
             Routed::Outgoing {
-                message: Message::Proposal(_) | Message::Cut(_) | Message::Certificate(_),
+                message: Message::Proposal(_)
+                    | Message::StagedProposal(_)
+                    | Message::Cut(_)
+                    | Message::Certificate(_)
+                    | Message::Relay(_),
                 ..
             }
         ) {

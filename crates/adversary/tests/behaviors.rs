@@ -267,6 +267,7 @@ fn proposal_tamperer_passes_on_altered_cuts() {
 fn withholders_contribute_nothing_to_lanes() {
     let mut node = FaultyNode::new("vote-withholder+relay-dropper");
     let handoff = Message::Handoff { epoch: 0, batches: vec![node.sign_batch(1)] };
+    assert_eq!(node.receive(handoff.clone()).len(), 1, "without lanes, a handoff is for the leader");
     assert_eq!(node.send(1, &build_status()), [build_status()]);
     assert_eq!(
         [node.receive(handoff), node.receive(build_pull_request()), node.send(1, &build_acknowledgments())],

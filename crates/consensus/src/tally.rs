@@ -25,7 +25,7 @@ struct Slot {
     is_certified: bool,
 }
 
-/// The unverified votes that parents have combined, all on one statement and of disjoint voters.
+/// The unverified votes that relays have combined, all on one statement and of disjoint voters.
 #[derive(Debug)]
 struct Aggregates {
     statement: Statement,

@@ -39,7 +39,7 @@ define_tests! {
     storm_proofs: STORM,
     storm_mixed: STORM,
     storm_silent: STORM,
-    flaky_links: "--voters 4 ",
+    flaky_links: "--voters 4 --setting vote_routing=all",
     floor_admit: "--voters 5",
     floor_readmit: "--voters 4",
     churn: "--voters 6 --epochs 6 --signature-scheme bls12381",

@@ -7,7 +7,7 @@ use meridel_types::{
     api::{NodeStatus, Response},
 };
 
-use crate::{Channel, ExecutionJob, Message, StoreError, VerificationJob};
+use crate::{Channel, ExecutionJob, Message, StoreError, VerificationJob, VoteRouting};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -75,12 +75,19 @@ pub struct Settings {
     /// One peer is pinged per interval, in turn. Only the simulator changes it.
     #[serde(skip)]
     pub ping_interval_ms: u64,
+    /// `None` is `All` up to 64 voters, and `Relays` above. A node yields to a path that more than f voters prefer.
+    pub vote_routing: Option<VoteRouting>,
     /// The number of proposed blocks without a certificate. `None` follows the round trip.
     pub window: Option<u64>,
     /// The least time between two blocks. `None` follows the round trip.
     pub block_interval_us: Option<u64>,
-    /// With more voters than this, only so many hubs own lanes, and the others hang below them. `None` is 25 above
-    /// 40 voters. Every node needs the same value. See journal/hubs-and-trees.md.
+    /// Without lanes, the number of relays through which a leader sends, or 0. `None` follows the voter count.
+    /// Only the simulator changes it.
+    #[serde(skip)]
+    pub relay_count: Option<usize>,
+    /// With more voters than this, only so many hubs own lanes, and the others hang below them. That shortens the latency
+    /// of 151 simulated voters. It is off until runs on separate machines confirm the gain. Every node needs the same
+    /// value. See journal/hubs-and-trees.md.
     pub hub_count: Option<usize>,
     /// The size at which a leader stops adding work to a block, and catch-up to a response.
     pub target_block_bytes: usize,
@@ -95,26 +102,16 @@ pub struct Settings {
     pub is_loaded: bool,
 }
 
-impl Settings {
-    /// Returns `None` if each of `voter_count` voters owns lanes.
-    pub fn choose_hub_count(&self, voter_count: usize) -> Option<usize> {
-        /// Lanes cost each owner a few packets for each other owner and block.
-        const MAX_VOTERS_WITHOUT_TREES: usize = 40;
-        /// More would fill their tunnels, and fewer would each send over 50 Mbit/s to the children of 151 voters.
-        const DEFAULT_HUB_COUNT: usize = 25;
-        let default = (voter_count > MAX_VOTERS_WITHOUT_TREES).then_some(DEFAULT_HUB_COUNT);
-        self.hub_count.or(default).filter(|count| (1..voter_count).contains(count))
-    }
-}
-
 impl Default for Settings {
     fn default() -> Self {
         Self {
             min_view_timeout_ms: 150,
             leader_term_ms: 30_000,
             ping_interval_ms: 50,
+            vote_routing: None,
             window: None,
             block_interval_us: None,
+            relay_count: None,
             hub_count: None,
             target_block_bytes: 2 << 20,
             snapshot_distance: 20_000,

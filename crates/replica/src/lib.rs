@@ -18,7 +18,10 @@ mod sync;
 mod timers;
 mod view_change;
 
-pub use data_path::lanes::{compute_checksum, extend_hash};
+pub use data_path::{
+    lanes::{compute_checksum, extend_hash},
+    staging::compute_batch_hash,
+};
 pub use interface::*;
 pub use jobs::{ExecutionJob, ExecutionResult, VerificationJob, VerificationResult};
 pub use message::*;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::{BlockRef, Signer};
 use meridel_ledger::Ledger;
-use meridel_types::{BankId, Hash, Nonce, api::Request};
+use meridel_types::{BankId, Hash, Nonce, StatementKind, api::Request};
 
 use crate::{
     Channel, ExecutionResult, Fallible, FatalError, Message, Now, Output, Progress, Recovered, ReplicaConfig,
@@ -18,6 +18,7 @@ use crate::{
         pacing::Pacing,
         packets::Packets,
         pulls::Pulls,
+        staging::{MAX_UNSTAGED_BATCH_BYTES, Staging},
     },
     execution::{Executor, Previews},
     jobs::{JobResult, TableJobResult},
@@ -78,10 +79,13 @@ pub struct Replica<S> {
     pub(crate) cutter: Cutter,
     pub(crate) forwarding: Forwarding,
     pub(crate) pulls: Pulls,
+    pub(crate) staging: Staging,
     pub(crate) inline_work: InlineWork,
     pub(crate) pacing: Pacing,
     pub(crate) packets: Packets,
     pub(crate) bulk: Bulk,
+    /// `has_lanes` ignores this flag above `MAX_VOTERS_WITH_LANES`.
+    pub(crate) are_lanes_selected: bool,
     /// The value of `takes_lane_data` that the peers have last been told.
     pub(crate) has_taken_lane_data: bool,
     pub(crate) deferred: Deferred,
@@ -128,10 +132,12 @@ impl<S: Store> Replica<S> {
             lanes: Lanes::new(0, quorums, Default::default(), None, Hash::ZERO),
             forwarding: Forwarding::default(),
             pulls: Pulls::new(quorums),
+            staging: Staging::default(),
             inline_work: InlineWork::default(),
-            pacing: Pacing::new(quorums),
+            pacing: Pacing::new(quorums, true),
             packets: Packets::default(),
             bulk: Bulk::default(),
+            are_lanes_selected: config.settings.prefers_lanes(),
             has_taken_lane_data: false,
             config,
             store,
@@ -202,7 +208,7 @@ impl<S: Store> Replica<S> {
                 replica.peers.by_bank.entry(bank).or_default();
             }
             let Some(peer) = replica.peers.by_bank.get_mut(&bank) else { return Ok(()) };
-            (peer.is_connected, peer.silent_since_us) = (is_connected, None);
+            (peer.is_connected, peer.silent_since_us, peer.prefers_lanes) = (is_connected, None, None);
             peer.was_disconnected |= !is_connected;
             let discarded_bytes = std::mem::take(&mut peer.assembler).get_byte_count();
             replica.due.view_review = true;
@@ -294,13 +300,23 @@ impl<S: Store> Replica<S> {
             _ => {}
         }
         match message {
-            Message::Proposal(proposal) => return self.handle_proposal(sender, proposal),
+            Message::Proposal(proposal) => {
+                let disposition = self.handle_proposal(sender, proposal)?;
+                self.record_return_path(sender, &proposal.header, StatementKind::Prepare);
+                return Ok(disposition);
+            }
+            Message::Relay(relay) => return self.handle_relay(sender, relay),
             Message::Vote(vote) => return self.handle_vote(sender, vote),
-            Message::Certificate(certificate) => return self.handle_certificate(sender, certificate),
+            Message::Certificate(certificate) => {
+                if certificate.kind == StatementKind::Prepare {
+                    self.record_return_path(sender, &certificate.header, StatementKind::Commit);
+                }
+                return self.handle_certificate(sender, certificate);
+            }
             Message::Aggregate(aggregate) if self.overlay.has_trees() => {
                 return self.handle_subtree_votes(sender, aggregate);
             }
-            Message::Aggregate(_) => {}
+            Message::Aggregate(aggregate) => self.handle_aggregate(sender, aggregate)?,
             Message::TimeoutCertificate(timeouts) => self.handle_timeout_certificate(sender, timeouts)?,
             Message::Complaint { through_view, .. } => self.handle_complaint(sender, *through_view),
             Message::LeaderReport { view, .. } => self.handle_leader_report(sender, *view),
@@ -314,6 +330,7 @@ impl<S: Store> Replica<S> {
             }
             // `receive_message` reassembles fragments.
             Message::Fragment(_) => {}
+            &Message::Site(site) => _ = self.peers.by_bank.entry(sender).and_modify(|peer| peer.site = site),
             Message::Cut(cut) => return self.handle_cut(sender, cut),
             Message::CutPreview(preview) => self.handle_preview(sender, preview),
             Message::ChildCut(child_cut) => return self.handle_child_cut(sender, child_cut),
@@ -327,6 +344,11 @@ impl<S: Store> Replica<S> {
             Message::ChunkRequest(request) => self.handle_chunk_request(sender, request),
             Message::Chunks(chunks) => self.handle_chunks(sender, chunks),
             Message::Acknowledgments(acknowledgments) => self.handle_acknowledgments(sender, acknowledgments),
+            Message::Staging(message) => self.handle_staging_message(sender, message)?,
+            Message::StagedProposal(staged) => return self.handle_staged_proposal(sender, staged),
+            Message::Handoff { batches, .. }
+                if !self.has_lanes()
+                    && batches.iter().any(|batch| batch.get_encoded_length() > MAX_UNSTAGED_BATCH_BYTES) => {}
             Message::Handoff { batches, .. } => return Ok(self.handle_handoff(sender, batches)),
             Message::PullRequest(request) => self.handle_pull_request(sender, request),
             Message::PullResponse(response) => self.handle_pull_response(sender, response),
@@ -346,8 +368,8 @@ impl<S: Store> Replica<S> {
             Message::EntryResponse(range) => self.handle_entry_response(sender, range)?,
             &Message::RepairRequest(range) => self.serving.enqueue_repair_request(sender, range),
             Message::RepairResponse { range, bytes } => self.handle_repair_response(sender, *range, bytes),
-            &Message::HealthReport { state, is_full, clock_ms } => {
-                self.handle_health_report(sender, state, is_full, clock_ms)
+            &Message::HealthReport { state, is_full, prefers_lanes, clock_ms } => {
+                self.handle_health_report(sender, state, is_full, prefers_lanes, clock_ms)
             }
             &Message::RecoveryRequest { nonce, progress, needs_witnesses } => {
                 self.handle_recovery_request(sender, nonce, progress, needs_witnesses)
@@ -385,6 +407,7 @@ impl<S: Store> Replica<S> {
         self.advance_consensus()?;
         self.place_batches();
         self.adjust_credit();
+        self.run_timed_step(Timer::Staging, Self::review_staging)?;
         self.run_timed_step(Timer::Repair, |replica| Ok(replica.review_repair()))?;
         self.run_timed_step(Timer::Proposal, Self::propose_blocks)?;
         self.advance_consensus()?;
@@ -396,7 +419,10 @@ impl<S: Store> Replica<S> {
         self.flush_log()?;
         self.send_ready_receipts()?;
         self.run_timed_step(Timer::Serving, Self::serve_next_sync_request)?;
+        self.run_timed_step(Timer::Certificates, |replica| Ok(replica.publish_remaining_certificates()))?;
+        self.run_timed_step(Timer::Deliveries, |replica| Ok(replica.repair_deliveries()))?;
         self.run_timed_step(Timer::Pulls, |replica| Ok(replica.pull_missing_blocks()))?;
+        self.run_timed_step(Timer::Aggregates, |replica| Ok(replica.send_aggregates()))?;
         self.run_timed_step(Timer::SubtreeVotes, |replica| Ok(replica.send_subtree_votes()))?;
         self.run_timed_step(Timer::Bulk, |replica| Ok(replica.send_bulk()))?;
         self.run_timed_step(Timer::Packets, |replica| Ok(replica.send_packets()))?;

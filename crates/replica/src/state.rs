@@ -12,9 +12,14 @@ use meridel_types::{
 };
 
 use crate::{
+    Vote,
+    data_path::leader_budgets::BlockBudget,
     ordering::chain::BlockKey,
     ordering::cut_budget::CutBudget,
-    overlay::{exchange::TableExchange, repair::Repair},
+    overlay::{
+        aggregation::Aggregation, exchange::TableExchange, publishing::Publishing, relay::Relaying,
+        repair::Repair,
+    },
 };
 
 /// The newest certificates that one voter signed.
@@ -99,20 +104,27 @@ pub(crate) struct ViewState {
     pub started_us: u64,
     /// Since when this node has had a backlog while the leader withholds credit.
     pub credit_withheld_since_us: Option<u64>,
+    pub omissions: crate::data_path::omissions::Omissions,
     pub next_starvation_check_us: u64,
     pub next_recheck_us: u64,
     /// The leader's last block, and when it proposed it.
     pub last_proposal: Option<(BlockKey, u64)>,
     pub cut_budget: CutBudget,
     pub speeds: crate::execution::SpeedComparison,
+    /// The last prepare vote that only the leader has seen.
+    pub unpublished_vote: Option<Vote>,
+    pub block_budget: BlockBudget,
+    /// The previous view has closed its epoch or has been handed over, so the budgets need no reset.
+    pub follows_timely_view: bool,
     /// Prepare certificates whose commit vote waits for a sync.
     pub commit_queue: VecDeque<Verified<Certificate>>,
+    pub publishing: Publishing,
     /// Set at a leader with trees.
     pub repair: Option<Repair>,
     /// The leader's fallback needs this node's votes directly.
     pub votes_directly: bool,
-    /// When this node last adopted a prepare certificate.
-    pub certified_us: u64,
+    pub relaying: Relaying,
+    pub aggregation: Aggregation,
     /// When to repeat this node's timeout, once it has been sent.
     pub next_timeout_us: Option<u64>,
 }
@@ -125,15 +137,21 @@ impl ViewState {
             leader: epoch.find_leader(number),
             started_us: now_us,
             credit_withheld_since_us: None,
+            omissions: Default::default(),
             next_starvation_check_us: 0,
             next_recheck_us: 0,
             last_proposal: None,
             cut_budget: CutBudget::default(),
             speeds: Default::default(),
+            unpublished_vote: None,
+            block_budget: BlockBudget::default(),
+            follows_timely_view: false,
             commit_queue: VecDeque::new(),
+            publishing: Publishing::default(),
             repair: None,
             votes_directly: false,
-            certified_us: 0,
+            relaying: Relaying::default(),
+            aggregation: Aggregation::default(),
             next_timeout_us: None,
         }
     }

@@ -50,6 +50,7 @@ const REQUIRED_COUNTERS: &[&str] = &[
     "data_losses",
     "epoch_changes",
     "execution_jobs",
+    "failed_relays",
     "fences",
     "fences_on_closing_state",
     "fetched_entries",
@@ -72,6 +73,8 @@ const REQUIRED_COUNTERS: &[&str] = &[
     "proposed_closing_descendants",
     "range_pulls",
     "recoveries_across_boundary",
+    "relayed_blocks",
+    "repaired_deliveries",
     "sent_aggregates",
     "sent_view_openers",
     "skipped_batches",
@@ -81,8 +84,6 @@ const REQUIRED_COUNTERS: &[&str] = &[
     "synced_pages",
     "synced_read_markers",
     "throttled_peers",
-    "tree_fallbacks",
-    "tree_repairs",
     "views_entered_by_certificate",
 ];
 

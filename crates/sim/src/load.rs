@@ -4,7 +4,7 @@ mod report;
 
 use std::num::NonZero;
 
-use meridel_replica::Settings;
+use meridel_replica::{Settings, VoteRouting};
 use meridel_types::{
     Accusation, Batch, MAX_REFERENCE_BYTES, Transfer, Uetr, api::Request, compute_default_fault_bound,
     select_default_scheme, testing::get_euro,
@@ -25,6 +25,7 @@ const INITIAL_BALANCE: i64 = 1_000_000_000_000;
 #[derive(Clone, Debug)]
 pub struct LoadOptions {
     pub voter_count: usize,
+    pub vote_routing: Option<VoteRouting>,
     /// See [`Settings::hub_count`].
     pub hub_count: Option<usize>,
     /// Node `i` is at site `i % site_count`. Sites are 15 ms apart, and their nodes 0.5 ms.
@@ -61,6 +62,7 @@ impl Default for LoadOptions {
     fn default() -> Self {
         Self {
             voter_count: 31,
+            vote_routing: None,
             hub_count: None,
             exclusion_interval_s: None,
             site_count: 5,
@@ -88,6 +90,7 @@ impl LoadOptions {
             signature_scheme: select_default_scheme(self.voter_count),
             settings: Settings {
                 min_execution_job_bytes: self.min_execution_job_bytes,
+                vote_routing: self.vote_routing,
                 hub_count: self.hub_count,
                 ..Settings::default()
             },

@@ -44,7 +44,7 @@ struct ScheduleArguments {
     /// The number of voters in every schedule [default: drawn from the seed]
     #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(4..=1000))]
     voters: Option<usize>,
-    /// The number of hubs [default: 25 above 40 voters].
+    /// Use lanes with this many hubs, and trees below them.
     #[arg(long)]
     hubs: Option<usize>,
     /// Takes the cluster, its faulty voters and the mix of actions from this seed, to repeat a rare failure.
@@ -101,7 +101,10 @@ struct LoadArguments {
     /// The indexes of the nodes that crash when the load starts.
     #[arg(long, value_delimiter = ',')]
     dead_nodes: Vec<usize>,
-    /// The number of hubs [default: 25 above 40 voters].
+    /// Use the data path without lanes at any number of voters.
+    #[arg(long)]
+    relays: bool,
+    /// Use lanes with this many hubs, and trees below them.
     #[arg(long)]
     hubs: Option<usize>,
     /// Excludes one voter by a proof in each interval of this many seconds.
@@ -158,6 +161,7 @@ impl LoadArguments {
             skew: self.skew,
             duration_s: self.duration.get(),
             drain_s: self.drain,
+            vote_routing: self.relays.then_some(meridel_replica::VoteRouting::Relays),
             hub_count: self.hubs,
             exclusion_interval_s: self.exclusion_interval,
             seed: self.seed,

@@ -69,6 +69,7 @@ impl MessageGroup {
     pub fn from_message(message: &Message) -> Self {
         use MessageKind::*;
         let is_commit = match message {
+            Message::Relay(relay) => return Self::from_message(&relay.message.to_message()),
             Message::Aggregate(aggregate) => aggregate.statement.kind == StatementKind::Commit,
             Message::Certificate(certificate) => certificate.kind == StatementKind::Commit,
             _ => false,
@@ -81,7 +82,7 @@ impl MessageGroup {
             (Certificate, true) => Self::CommitCertificate,
             (Complaint | LeaderReport | HandoverGrant | HandoverRequest, _) => Self::Complaint,
             (Timeout | TimeoutCertificate, _) => Self::Timeout,
-            (Forward | OverdueForward | Handoff | LaneData | Flag, _) => Self::Forward,
+            (Forward | OverdueForward | Handoff | LaneData | Staging | Flag, _) => Self::Forward,
             (SyncRequest | SyncResponse | EntryRequest | EntryResponse, _) => Self::Sync,
             (RepairRequest | RepairResponse | Fragment, _) => Self::Sync,
             (RecoveryRequest | RecoveryAnswer, _) => Self::Recovery,

@@ -1,6 +1,6 @@
 //! The rate that the links allow, and the check that an overloaded ledger keeps a share of it.
 
-use meridel_replica::{MAX_SMALL_BATCH_BYTES, SizeClass};
+use meridel_replica::{MAX_SMALL_BATCH_BYTES, SizeClass, VoteRouting};
 
 use crate::{Cluster, LoadOptions, MILLISECOND_US, PROGRESS_TIMEOUT_US, Violation, violation::require};
 
@@ -12,10 +12,9 @@ const OVERLOAD_DURATION_S: u64 = 4;
 /// A transfer of the load with its share of the batch's header, rounded down.
 const TRANSFER_BYTES: u64 = 40;
 const BATCH_HEADER_BYTES: u64 = 150;
-/// Up to this many recipients, an owner gains too little from forwarding.
+/// Up to this many recipients, a leader gains too little from relays.
 const MAX_DIRECT_COPY_COUNT: u64 = 6;
-/// A hub with more voters below it has two levels.
-const MAX_FLAT_CHILD_COUNT: u64 = 3;
+const MAX_VOTERS_WITH_LANES: usize = 64;
 
 pub(crate) fn get_size_class(byte_count: u64) -> SizeClass {
     SizeClass::ALL[usize::from(byte_count > MAX_SMALL_BATCH_BYTES as u64)]
@@ -26,17 +25,19 @@ impl Cluster {
     fn count_required_copies(&self, class: SizeClass) -> u64 {
         let (settings, member_count) = (&self.config.settings, self.checker.model.members.len());
         let voter_count = self.checker.get_membership().get_voter_count();
-        // Small batches spread over all lanes. A voter also feeds its children, and at most one member without a vote.
-        if class == SizeClass::Small {
-            let child_count = settings.choose_hub_count(voter_count).map_or(0, |hub_count| {
-                let descendant_count = voter_count.div_ceil(hub_count) as u64 - 1;
-                descendant_count.min(MAX_FLAT_CHILD_COUNT.max(descendant_count.isqrt() + 1))
-            });
-            return 1 + child_count + u64::from(member_count > voter_count);
+        let has_lanes = voter_count <= MAX_VOTERS_WITH_LANES
+            && settings.vote_routing.is_none_or(|routing| routing == VoteRouting::All);
+        // Small batches spread over all lanes. A voter also feeds at most one member without a vote.
+        if has_lanes && class == SizeClass::Small {
+            return 1 + u64::from(member_count > voter_count);
         }
-        // The owner of a large batch and one level of forwarders could share the copies.
+        // The leader, or the owner of a large batch, and one level of relays could share the copies.
         let recipient_count = member_count as u64 - 1;
-        let copy_count = ((recipient_count - 1).isqrt() + 1).max(MAX_DIRECT_COPY_COUNT);
+        let copy_count = match settings.relay_count.map(|count| count as u64) {
+            None => ((recipient_count - 1).isqrt() + 1).max(MAX_DIRECT_COPY_COUNT),
+            Some(0) => recipient_count,
+            Some(relay_count) => relay_count.max(recipient_count.div_ceil(relay_count)),
+        };
         copy_count.min(recipient_count)
     }
 

@@ -26,7 +26,7 @@ fn get_unit_cost_ns(unit: WorkUnit) -> u64 {
     }
 }
 
-/// Returns the checks on one block's path: of the proposal, and in both phases by a parent, a hub and a leaf.
+/// Returns the checks on one block's path: of the proposal, and in both phases by a relay, the leader and a voter.
 pub(crate) fn estimate_block_cost_ns(scheme: SignatureScheme, voter_count: usize) -> u64 {
     7 * match scheme {
         SignatureScheme::Ed25519 => {

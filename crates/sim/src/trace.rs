@@ -78,6 +78,19 @@ pub fn describe_message(message: &Message) -> String {
             format!("Vote {kind:?} e{epoch} v{view} h{height} {}", abbreviate(block_hash))
         }
         Message::Certificate(certificate) => format!("Certificate {}", describe_certificate(certificate)),
+        Message::Relay(relay) => {
+            format!("Relay to {:?} {}", relay.recipients, describe_message(&relay.message.to_message()))
+        }
+        Message::StagedProposal(staged) => {
+            let proposal = Message::Proposal(staged.proposal.clone().into());
+            format!("{} and {} staged batches", describe_message(&proposal), staged.batches.len())
+        }
+        Message::Staging(message) => match &**message {
+            meridel_replica::StagingMessage::Response(batch) => {
+                format!("Staging Response {}", batch.batch_id)
+            }
+            other => format!("Staging {:.200}", format!("{other:?}")),
+        },
         Message::Timeout(timeout) => format!("{:?}", timeout.statement),
         Message::Forward { work, is_overdue } => {
             format!("Forward overdue={is_overdue} {}", join(work, describe_work))
@@ -182,6 +195,7 @@ pub fn describe_message(message: &Message) -> String {
         | Message::EntryRequest(_)
         | Message::RepairRequest(_)
         | Message::RepairResponse { .. }
+        | Message::Site(_)
         | Message::Overlay(_)
         | Message::LeaderStatement(_)
         | Message::HealthReport { .. } => format!("{:.200}", format!("{message:?}")),

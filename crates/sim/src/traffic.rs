@@ -18,7 +18,7 @@ struct KindTotal {
 #[derive(Default)]
 pub(crate) struct Traffic(Vec<KindTotal>);
 
-/// Names the variant, and the kind if that says more, as in `Vote(CommitVote)`.
+/// Names the variant, and the kind if that says more, as in `Relay(Proposal)`.
 fn build_name(message: &Message, kind: MessageGroup) -> String {
     // Formatting fails at the end of the buffer, long before the end of a large block.
     let mut prefix = [0; 32];
@@ -26,7 +26,7 @@ fn build_name(message: &Message, kind: MessageGroup) -> String {
     let variant: String =
         prefix.into_iter().map(char::from).take_while(char::is_ascii_alphanumeric).collect();
     match message {
-        Message::Vote(_) | Message::Aggregate(_) | Message::Certificate(_) => {
+        Message::Relay(_) | Message::Vote(_) | Message::Aggregate(_) | Message::Certificate(_) => {
             format!("{variant}({kind:?})")
         }
         _ => variant,

@@ -74,7 +74,7 @@ fn require_passing_seeds(seeds: &[u64]) {
 }
 
 #[test]
-fn few_hubs_with_short_timeouts_recover_on_10_mbit_s() {
+fn a_collector_with_short_timeouts_recovers_on_10_mbit_s() {
     require_passing_seeds(&[11_758, 4_849, 1_590]);
 }
 
@@ -92,7 +92,7 @@ fn schedules_with_backlogs_of_large_batches_proofs_and_motions_recover_in_time()
 }
 
 #[test]
-fn a_faulty_hub_does_not_slow_recovery_with_short_terms() {
+fn a_faulty_single_relay_does_not_slow_recovery_with_short_terms() {
     require_passing_seeds(&[30_858]);
 }
 

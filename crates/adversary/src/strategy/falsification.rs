@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use meridel_replica::{LaneRange, LaneStatus, Message};
+use meridel_replica::{LaneRange, LaneStatus, Message, StagingMessage};
 
 use super::{FalseValue, Field};
+use crate::blocks::find_staged_proposal;
 
 impl FalseValue {
     fn replace_value(self, value: &mut u64) {
@@ -84,6 +85,14 @@ pub fn truncate_message(message: &mut Message) {
         Message::ChildCut(child_cut) => _ = Arc::make_mut(&mut Arc::make_mut(child_cut).cut).ranges.pop(),
         Message::Acknowledgments(acknowledgments) => _ = Arc::make_mut(acknowledgments).ranges.pop(),
         Message::Handoff { batches, .. } => _ = batches.pop(),
+        Message::Staging(message) => {
+            if let StagingMessage::Inventory(inventory) = &mut **message {
+                inventory.held.pop();
+            }
+        }
+        Message::StagedProposal(_) | Message::Relay(_) => {
+            find_staged_proposal(message).and_then(|staged| Arc::make_mut(staged).batches.pop());
+        }
         Message::PullResponse(response) => {
             Arc::make_mut(response).ranges.iter_mut().for_each(|(_, batches)| _ = batches.pop())
         }

@@ -303,6 +303,10 @@ pub enum Template {
     Blame,
     /// The start of a large message that never ends.
     Fragment,
+    /// A claim to be near the voter with this index.
+    Site {
+        voter_index: u16,
+    },
     /// Continues or restarts a lane that replaces the replica's, whatever the credit. Each rule streams its
     /// own version at the same positions. The coalition gets that of the first rule, and acknowledges it.
     LaneData {
@@ -326,6 +330,8 @@ pub enum Template {
     },
     /// A statement on the newest block's rank that its leader did not sign.
     LeaderStatement,
+    /// The newest block, with a request to pass it on to every voter.
+    Relay,
     /// The newest message of this kind that the member has sent or received.
     Replay(MessageKind),
 }
@@ -361,6 +367,7 @@ pub enum Claim {
     NextEpoch,
 }
 
+/// A message in a relay request has the kind of its content, and also the kind `Relay`.
 /// A cut also has the kind `Proposal`, and a child's cut also the kind `Cut`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::VariantArray)]
 #[serde(rename_all = "snake_case")]
@@ -373,6 +380,7 @@ pub enum MessageKind {
     CommitVote,
     Aggregate,
     Certificate,
+    Relay,
     Complaint,
     Timeout,
     TimeoutCertificate,
@@ -391,6 +399,7 @@ pub enum MessageKind {
     HandoverGrant,
     LeaderReport,
     Fragment,
+    Site,
     Cut,
     Status,
     LaneData,
@@ -402,6 +411,7 @@ pub enum MessageKind {
     RepairRequest,
     RepairResponse,
     HealthReport,
+    Staging,
     ChildCut,
     Table,
     TreeReport,
@@ -413,7 +423,8 @@ pub enum MessageKind {
 impl MessageKind {
     pub fn from_message(message: &Message) -> Self {
         match message {
-            Message::Proposal(_) => Self::Proposal,
+            Message::Proposal(_) | Message::StagedProposal(_) => Self::Proposal,
+            Message::Staging(_) => Self::Staging,
             Message::Overlay(message) => match **message {
                 OverlayMessage::Table(_) => Self::Table,
                 OverlayMessage::Report(_) => Self::TreeReport,
@@ -425,6 +436,7 @@ impl MessageKind {
             Message::Vote(_) => Self::PrepareVote,
             Message::Aggregate(_) => Self::Aggregate,
             Message::Certificate(_) => Self::Certificate,
+            Message::Relay(relay) => Self::from_message(&relay.message.to_message()),
             Message::Complaint { .. } => Self::Complaint,
             Message::Timeout(_) => Self::Timeout,
             Message::TimeoutCertificate(_) => Self::TimeoutCertificate,
@@ -443,6 +455,7 @@ impl MessageKind {
             Message::HandoverGrant { .. } => Self::HandoverGrant,
             Message::LeaderReport { .. } => Self::LeaderReport,
             Message::Fragment(_) => Self::Fragment,
+            Message::Site(_) => Self::Site,
             Message::Cut(_) | Message::CutPreview(_) => Self::Cut,
             Message::ChildCut(_) => Self::ChildCut,
             Message::Status(_)
@@ -466,6 +479,7 @@ impl MessageKind {
             (Self::Any, _)
             | (Self::Proposal, Message::Cut(_))
             | (Self::Cut, Message::ChildCut(_))
+            | (Self::Relay, Message::Relay(_))
             | (Self::Forward, Message::Forward { .. }) => true,
             _ => self == Self::from_message(message),
         }

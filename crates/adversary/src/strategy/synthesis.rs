@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridel_replica::{
     Acknowledgments, EntryRequest, Fragment, LaneRange, Message, Now, OverlayMessage, Proposal, PullRequest,
-    SnapshotRequest, Status, SyncRequest, Timeout, Work,
+    Relay, Relayed, SnapshotRequest, Status, SyncRequest, Timeout, Work,
 };
 use meridel_types::{
     Accusation, Batch, Hash, Header, Item, MAX_AMOUNT, MAX_TRANSFER_COUNT, Nonce, Payload, SecretKey,
@@ -231,6 +231,7 @@ impl Synthesizer {
                 bytes: vec![0; FRAGMENT_BYTES],
             })),
             Template::Blame => OverlayMessage::Blame(self.context.choose_peer()).into(),
+            Template::Site { voter_index } => Message::Site(Some(get_voter(voter_index))),
             Template::LeaderStatement => {
                 let Header { view, height, .. } = observer.newest_proposal.as_ref()?.header;
                 let statement = build_statement(view, height, StatementKind::Proposal, chain_id);
@@ -238,6 +239,10 @@ impl Synthesizer {
                     statement,
                     signature: self.context.voting_key.sign(&chain_id),
                 }))
+            }
+            Template::Relay => {
+                let message = Relayed::Proposal(observer.newest_proposal.clone()?);
+                Message::Relay(Box::new(Relay { message, recipients: observer.honest_voters.clone() }))
             }
             Template::Replay(kind) => {
                 observer.newest_messages.values().find(|message| kind.matches_message(message))?.clone()

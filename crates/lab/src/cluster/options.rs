@@ -21,7 +21,7 @@ pub struct ClusterOptions {
     /// ed25519 or bls12381 [default: by the number of voters].
     #[arg(long)]
     pub signature_scheme: Option<SignatureScheme>,
-    /// A key of the [replica] table of node.toml, such as hub_count=4, window=4 or
+    /// A key of the [replica] table of node.toml, such as vote_routing=all, window=4 or
     /// block_interval_us=500. Repeatable.
     #[arg(long = "setting", value_name = "KEY=VALUE", value_parser = parse_setting)]
     pub settings: Vec<(String, toml::Value)>,

@@ -87,7 +87,7 @@ pub enum DrillName {
     FlagForger,
     /// f voters answer pings but never vote.
     VoteWithholder,
-    /// f voters vote, but pass on no block or batch.
+    /// f voters vote, but relay no block.
     RelayDropper,
     /// Nodes falsify reads, receipts and catch-up.
     LyingServer,
@@ -139,8 +139,8 @@ impl DrillName {
             cluster.settings.insert(0, ("leader_term_ms".into(), 3_600_000.into()));
         }
         if self == RelayDropper {
-            // Small clusters have no trees by default.
-            cluster.settings.insert(0, ("hub_count".into(), 3.into()));
+            // Small clusters have lanes, and no relays, by default.
+            cluster.settings.insert(0, ("vote_routing".into(), "relays".into()));
         }
         plan.has_candidate = self == FloorAdmit;
         // In the churn, only the nodes that get faults are restarted behind a proxy.

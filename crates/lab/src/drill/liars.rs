@@ -96,7 +96,7 @@ fn measure_altered_messages(drill: &Drill<'_>, behavior: &str, liars: &[usize]) 
     measure_lies(drill, fault_us, None)
 }
 
-/// The liars are drawn from all followers, so some of them are hubs in some table.
+/// The liars are drawn from all followers, so some of them are relays in some view.
 pub fn drop_relayed_blocks(drill: &Drill<'_>) -> Result<()> {
     measure_altered_messages(drill, "relay-dropper", &select_liars(drill)?)
 }

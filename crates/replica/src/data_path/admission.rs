@@ -107,13 +107,16 @@ impl<S: Store> Replica<S> {
         Ok(false)
     }
 
+    /// Without lanes, batches wait unverified until this node leads, in case its view is about to begin.
     pub(crate) fn handle_handoff(&mut self, sender: BankId, batches: &[SignedBatch]) -> Disposition {
         // The table that makes this node a hub may still be on its way.
-        if self.lanes.is_active() && !self.owns_lanes() {
+        if (!self.has_lanes() && !self.is_leader()) || (self.lanes.is_active() && !self.owns_lanes()) {
             return Disposition::Deferred;
         }
         if self.lanes.is_active() {
             self.schedule_spaced_packet(sender);
+        }
+        if self.lanes.is_active() || self.is_leader() {
             self.admission
                 .pending
                 .extend(batches.iter().map(|batch| (Origin::Handoff(sender), Item::Batch(batch.clone()))));
@@ -175,8 +178,16 @@ impl<S: Store> Replica<S> {
             (Origin::Client(_), _) => has_inline_capacity(self.config.bank, Duty::Own),
             (Origin::Handoff(bank), Item::Batch(batch)) => {
                 let class = SizeClass::from_batch(batch);
-                // This node may have lost its lanes since the handoff arrived.
-                !is_banned(bank) && self.owns_lanes() && self.carrier.has_capacity(bank, class, now_us)
+                !is_banned(bank)
+                    && match self.has_lanes() {
+                        // This node may have lost its vote since the handoff arrived.
+                        true => self.owns_lanes() && self.carrier.has_capacity(bank, class, now_us),
+                        // The view may have ended since the handoff arrived.
+                        false => {
+                            self.is_leader()
+                                && self.carrier.has_leader_capacity(bank, class, self.epoch.members.len())
+                        }
+                    }
             }
             (Origin::Handoff(_), _) => false,
             (Origin::Forward(bank, duty), _) => {
@@ -296,7 +307,10 @@ impl<S: Store> Replica<S> {
             (Origin::Handoff(bank), Item::Batch(batch)) => {
                 let channel = [Channel::Control, Channel::Payload][SizeClass::from_batch(&batch) as usize];
                 self.refund_bytes(bank, channel, batch.get_encoded_length());
-                self.carrier.accept_handoff(bank, self.get_sender_role(bank), batch, now_us);
+                match self.has_lanes() {
+                    true => self.carrier.accept_handoff(bank, self.get_sender_role(bank), batch, now_us),
+                    false => self.carrier.push_batch(bank, self.get_sender_role(bank), batch, now_us),
+                }
             }
             (Origin::Forward(bank, duty), item) => {
                 _ = self.inline_work.insert_work(Work::Item(item), bank, duty, now_us)

@@ -1,4 +1,4 @@
-//! The verified batches that wait for this node's lane .
+//! The verified batches that wait for this node's lane or, without lanes, for its next block.
 //!
 //! Senders take turns. Each is granted only its share of the send window, so a backlog stays at its origin.
 //! A lane sends each byte to every voter, so a sender must also earn what it may have uncommitted here.
@@ -17,6 +17,8 @@ pub(crate) const MIN_SHARE_BYTES: u64 = 1_100;
 const ACTIVE_US: u64 = 200_000;
 /// The own bank gets this many turns for each of another voter's.
 const OWN_WEIGHT: u64 = 3;
+/// Without lanes, what all members together may have waiting at the leader.
+const MAX_LEADER_BYTES: usize = 64 << 20;
 /// Each byte that commits raises its sender's allowance by one, and each byte of junk lowers it by `JUNK_COST`.
 const INITIAL_ALLOWANCE_BYTES: i64 = 6 << 10;
 const MAX_ALLOWANCE_BYTES: i64 = 512 << 10;
@@ -251,6 +253,13 @@ impl Carrier {
         self.compute_free_bytes(sender, class, now_us) > 0
             && self.queues[class as usize].get_flow_bytes(sender)
                 < MAX_ALLOWANCE_BYTES.max(self.min_allowance_bytes) as usize
+    }
+
+    /// The limit of an epoch without lanes, where senders have no grants.
+    pub fn has_leader_capacity(&self, sender: BankId, class: SizeClass, member_count: usize) -> bool {
+        let queue = &self.queues[class as usize];
+        queue.get_flow_bytes(sender) < MAX_LEADER_BYTES / member_count
+            && (class == SizeClass::Small || queue.get_byte_count() < MAX_LEADER_BYTES)
     }
 
     pub fn push_batch(&mut self, sender: BankId, role: SenderRole, batch: SignedBatch, now_us: u64) {

@@ -216,6 +216,7 @@ impl<S: Store> Replica<S> {
 
     /// Runs when a block of the current view has been stored.
     pub(crate) fn record_ordered_block(&mut self, key: BlockKey) {
+        self.record_proposed_batches(key);
         let Some(block) = self.chain.find_block(key) else { return };
         if self.inline_work.get_count() > 0 {
             let (payload, debtors) = (&block.proposal.payload, self.inline_work.list_debtors());
@@ -299,7 +300,7 @@ impl<S: Store> Replica<S> {
         let voter_count = self.epoch.membership.get_voter_count();
         let index =
             (rank + (self.epoch.membership.get_epoch() + height / BLOCKS_PER_FEEDER) as usize) % voter_count;
-        (rank < voter_count).then(|| self.epoch.get_bank(index as _))
+        (rank < voter_count && self.has_lanes()).then(|| self.epoch.get_bank(index as _))
     }
 
     /// Sends a block or its commit certificate to the member without a vote that this node feeds, if it keeps up.

@@ -219,6 +219,10 @@ impl InlineWork {
             .is_some_and(|element| !element.is_batch() || element.work == *work)
     }
 
+    pub fn find_source(&self, key: &Hash) -> Option<BankId> {
+        self.find_element(key).map(|element| element.source)
+    }
+
     fn get_marker_limits(&self, duty: Duty) -> (u64, u64, usize) {
         let forwarded_count = 2 * MAX_OWN_MARKER_COUNT + self.voter_count;
         match duty {

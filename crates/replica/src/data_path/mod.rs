@@ -9,13 +9,17 @@ pub(crate) mod cuts;
 pub(crate) mod fair_queue;
 pub(crate) mod inline_work;
 pub(crate) mod lanes;
+pub(crate) mod leader_budgets;
 mod link_probe;
 pub(crate) mod load_meter;
+pub(crate) mod omissions;
 pub(crate) mod outbox;
 pub(crate) mod pacing;
 pub(crate) mod packets;
 pub(crate) mod pulls;
 mod references;
+mod selection;
+pub(crate) mod staging;
 pub(crate) mod timing;
 pub(crate) mod waits;
 pub(crate) mod window;
@@ -50,6 +54,8 @@ const LEADER_SPACING_US: u64 = 2_000;
 /// On a local network every delay is on the critical path. Only the leader gets lane data before the cut.
 const LOCAL_LEADER_PACKETS_PER_BLOCK: u64 = 4;
 const NEAR_HANDOFF_SPACING_US: u64 = 4_000;
+/// Without lanes, a node hands off to the leader at most twice for each block.
+const HANDOFF_SPACING_PER_VOTER_US: u64 = 75;
 /// On a local network a handoff costs a hop and a verification, and gains nothing until the own lane is saturated.
 const LOCAL_PENALTY_BYTES: u64 = 512 << 10;
 /// The hop of one handoff delays every later batch of its chain, so a chain may prefer the own lane at any load.
@@ -81,15 +87,15 @@ impl<S: Store> Replica<S> {
         self.epoch.membership.find_index(bank).map(usize::from)
     }
 
-    /// Runs at a start, and in each new epoch. Origins place again what restarted lanes lose.
+    /// Runs at a start, in each new epoch, and when the data path changes. Origins place again what restarted lanes lose.
     pub(crate) fn restart_data_path(&mut self) {
         let was_hub = self.owns_lanes();
         self.rebuild_overlay();
-        let table = self.overlay.get_table().clone();
+        let (table, has_lanes) = (self.overlay.get_table().clone(), self.has_lanes());
         let quorums = Quorums { hub_count: table.count_hubs(), ..Quorums::from(&*self.epoch.membership) };
         let (epoch, own_bank) = (self.epoch.membership.get_epoch(), self.config.bank);
-        let own_index = self.find_voter(own_bank);
-        let voter_map = self.continuity.enter_epoch(epoch);
+        let own_index = self.find_voter(own_bank).filter(|_| has_lanes);
+        let voter_map = self.continuity.enter_epoch(epoch, has_lanes && self.pacing.has_lanes());
         if let Some((voter_map, own_index)) =
             voter_map.as_ref().zip(own_index).filter(|_| self.lanes.is_active())
         {
@@ -107,9 +113,9 @@ impl<S: Store> Replica<S> {
         self.pulls = Pulls::new(quorums);
         self.pulls
             .set_owners((0..quorums.voter_count).map(|voter| self.epoch.get_bank(voter as _)).collect());
-        self.pacing.enter_epoch(quorums);
+        self.pacing.enter_epoch(quorums, has_lanes);
         self.inline_work.set_voter_count(quorums.voter_count);
-        self.inline_work.set_large(self.overlay.has_trees());
+        self.inline_work.set_large(!has_lanes || self.overlay.has_trees());
         self.carrier.set_voter_count(quorums.count_owners());
         self.connect_hubs(was_hub);
         let is_lost = |carrier| voter_map.is_none() || self.epoch.membership.find_index(carrier).is_none();
@@ -167,23 +173,35 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// A view change resends nothing: the new leader only needs the acknowledgments.
+    /// With lanes, a view change resends nothing: the new leader only needs the acknowledgments.
     pub(crate) fn enter_data_path_view(&mut self) {
         let now_us = self.now.monotonic_us;
+        self.select_data_path();
         self.pulls.enter_view(self.view.number);
         self.inline_work.enter_view(self.is_leader(), now_us);
         self.follow_branch(crate::ordering::chain::get_block_key(self.epoch.signer.get_highest()));
         self.lanes.restart_timers();
         self.outbox.enter_view(now_us);
+        self.enter_staging_view();
         if self.has_acknowledgments() && !self.is_leader() {
             self.packets.schedule_packet(self.view.leader, now_us);
+        } else if !self.has_lanes() {
+            self.carrier = Carrier::default();
+            self.packets.drop_handoffs(|_| true);
+            if self.view.follows_timely_view {
+                self.outbox.repeat_placements(|_| true, now_us);
+            } else {
+                self.outbox.change_leader(self.epoch.members.len(), self.compute_base_timeout_us(), now_us);
+            }
         }
     }
 
     pub(crate) fn handle_data_path_connection(&mut self, bank: BankId, is_connected: bool) {
+        self.review_data_path();
         self.packets.reset_path(bank);
         self.bulk.drop_messages(bank);
         self.forwarding.reset_peer(bank);
+        self.handle_staging_connection(bank, is_connected);
         self.outbox.repeat_placements(|carrier| carrier == bank, self.now.monotonic_us);
         if let Some(voter) = self.find_voter(bank) {
             self.lanes.reset_peer(voter);
@@ -339,8 +357,20 @@ impl<S: Store> Replica<S> {
         )
     }
 
+    pub(crate) fn has_leader_route(&self) -> bool {
+        self.is_leader() || self.peers.is_connected(self.view.leader)
+    }
+
     fn list_routes(&mut self, class: SizeClass, timing: &Timing) -> Vec<Route> {
-        let own_bank = self.config.bank;
+        let (own_bank, leader) = (self.config.bank, self.view.leader);
+        if !self.has_lanes() {
+            let is_reachable = self.has_leader_route();
+            let block_bytes = self.config.settings.target_block_bytes as u64;
+            return Vec::from_iter(
+                is_reachable
+                    .then(|| self.outbox.build_leader_route(leader, class, block_bytes, timing.now_us)),
+            );
+        }
         let mut routes = Vec::with_capacity(self.get_other_hubs().len() + 1);
         // With trees a hub's uplink also feeds its children, so a busy hub spreads its batches like a leaf.
         let is_spread = self.overlay.has_trees() && class == SizeClass::Small;
@@ -413,8 +443,11 @@ impl<S: Store> Replica<S> {
             let epoch = self.epoch.membership.get_epoch();
             return self.send_to(carrier, Message::Handoff { epoch, batches: vec![batch] });
         }
-        let spacing_us =
-            if self.peers.is_near(carrier) { NEAR_HANDOFF_SPACING_US } else { self.compute_spacing_us() };
+        let spacing_us = match self.has_lanes() {
+            false => HANDOFF_SPACING_PER_VOTER_US * self.epoch.membership.get_voter_count() as u64,
+            true if self.peers.is_near(carrier) => NEAR_HANDOFF_SPACING_US,
+            true => self.compute_spacing_us(),
+        };
         self.packets.hold_handoff(carrier, batch);
         self.packets.schedule_spaced_packet(carrier, spacing_us);
     }
@@ -449,7 +482,7 @@ impl<S: Store> Replica<S> {
         self.carrier.set_min_allowance_bytes(limits.allowance_bytes);
         self.lanes.update_window(self.choose_block_interval_us(), &timing);
         self.pacing.set_congested(self.outbox.is_congested(now_us));
-        self.outbox.set_view_timeout_us(timing.timeout_us);
+        self.outbox.set_conditions(self.has_lanes(), timing.timeout_us);
         self.outbox.release_postponed(now_us, now_us);
         self.carrier.drop_expired_records(now_us);
         if self.chain.ledger.is_halted() {
@@ -462,7 +495,9 @@ impl<S: Store> Replica<S> {
             if self.outbox.has_backlog(class) {
                 let routes = self.list_routes(class, &timing);
                 for (carrier, batch) in self.outbox.place_batches(class, routes, now_us) {
-                    if carrier == own_bank {
+                    if self.needs_staging(&batch) {
+                        self.staging.offer_batch(batch);
+                    } else if carrier == own_bank {
                         self.carrier.push_batch(own_bank, SenderRole::Own, batch, now_us);
                     } else {
                         self.hand_off_batch(carrier, batch);
@@ -609,7 +644,10 @@ impl<S: Store> Replica<S> {
         let (leader, mut voters) = (self.get_acknowledged_leader(), Vec::new());
         let mut statuses = Vec::new();
         for Packet { recipient, status, handoffs } in packets {
-            statuses.push((recipient, status));
+            // Without lanes, a status is only a sample of the queues.
+            if self.has_lanes() || handoffs.is_empty() {
+                statuses.push((recipient, status));
+            }
             self.send_handoffs(recipient, handoffs);
             let voter = self.find_voter(recipient).filter(|_| self.lanes.is_active());
             voters.extend(voter);

@@ -39,12 +39,15 @@ const WIDE_AREA_DEPTH: u64 = 12;
 /// Overlapping small blocks on a local network costs more than it gains. Large ones overlap sending and executing.
 const LARGE_BLOCK_BYTES: usize = 96 << 10;
 const LARGE_BLOCK_DEPTH: u64 = 3;
+/// With more voters, a relay needs most of a block's time, so consecutive blocks overlap on different relays.
+const VOTERS_PER_OVERLAPPING_BLOCK: u64 = 400;
 
 #[derive(Debug)]
 pub(crate) struct Pacing {
     quorums: Quorums,
     load: LoadMeter,
     prober: LinkProber,
+    has_lanes: bool,
     credit: Window,
     block_rate: Window,
     /// Most lanes have a queue.
@@ -60,13 +63,14 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
-    pub fn new(quorums: Quorums) -> Self {
+    pub fn new(quorums: Quorums, has_lanes: bool) -> Self {
         let max_bytes = quorums.compute_max_credit_bytes(0);
         let credit = Window::new(MIN_CREDIT_BYTES, max_bytes / 4, max_bytes);
         Self {
             quorums,
             load: LoadMeter::default(),
             prober: LinkProber::default(),
+            has_lanes,
             granted_bytes: credit.get_size(),
             credit,
             block_rate: Window::new(MIN_BLOCK_RATE, MAX_BLOCK_RATE, MAX_BLOCK_RATE),
@@ -80,12 +84,19 @@ impl Pacing {
     }
 
     /// Keeps what has been measured, which a change of one voter does not outdate.
-    pub fn enter_epoch(&mut self, quorums: Quorums) {
+    pub fn enter_epoch(&mut self, quorums: Quorums, has_lanes: bool) {
+        if has_lanes != self.has_lanes {
+            *self = Self::new(quorums, has_lanes);
+        }
         self.quorums = quorums;
     }
 
     fn get_voter_count(&self) -> u64 {
         self.quorums.voter_count as u64
+    }
+
+    pub fn has_lanes(&self) -> bool {
+        self.has_lanes
     }
 
     pub fn get_credit_bytes(&self) -> u64 {
@@ -144,23 +155,26 @@ impl Pacing {
     /// Runs while a block of the current view has waited `unprepared_us` for its certificate.
     pub fn adjust_credit(&mut self, unprepared_us: u64, timing: &Timing) {
         let wait_us = unprepared_us.max(self.last_prepare_us);
-        self.credit.mark_limiting();
-        let queue_us = wait_us.saturating_sub(timing.round_trip_us);
-        // With trees a block's work at each level is no queue, and a longer interval shows that it has grown.
-        let work_us = self
-            .quorums
-            .hub_count
-            .map_or(0, |_| TREE_INTERVALS_PER_TARGET * self.choose_tree_interval_us(timing));
-        self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US + work_us);
-        let is_efficient = self.smoothed_block_bytes >= EFFICIENT_BYTES_PER_VOTER * self.get_voter_count();
-        let link_queue_us = match (is_efficient, self.is_congested) {
-            (true, _) => 0,
-            (false, true) => timing.inbound_queue_us.max(timing.outbound_queue_us),
-            // Busy processors delay packets too.
-            (false, false) => timing.inbound_queue_us / 2,
-        };
-        self.block_rate.mark_limiting();
-        self.block_rate.adjust(timing.now_us, timing.round_trip_us, link_queue_us, TARGET_LINK_QUEUE_US);
+        if self.has_lanes {
+            self.credit.mark_limiting();
+            let queue_us = wait_us.saturating_sub(timing.round_trip_us);
+            // With trees a block's work at each level is no queue, and a longer interval shows that it has grown.
+            let work_us = self
+                .quorums
+                .hub_count
+                .map_or(0, |_| TREE_INTERVALS_PER_TARGET * self.choose_tree_interval_us(timing));
+            self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US + work_us);
+            let is_efficient =
+                self.smoothed_block_bytes >= EFFICIENT_BYTES_PER_VOTER * self.get_voter_count();
+            let link_queue_us = match (is_efficient, self.is_congested) {
+                (true, _) => 0,
+                (false, true) => timing.inbound_queue_us.max(timing.outbound_queue_us),
+                // Busy processors delay packets too.
+                (false, false) => timing.inbound_queue_us / 2,
+            };
+            self.block_rate.mark_limiting();
+            self.block_rate.adjust(timing.now_us, timing.round_trip_us, link_queue_us, TARGET_LINK_QUEUE_US);
+        }
     }
 
     pub fn compute_min_interval_us(&self) -> u64 {
@@ -183,7 +197,7 @@ impl Pacing {
         let mut interval_us = self.compute_min_interval_us();
         if self.quorums.hub_count.is_some() {
             interval_us = self.choose_tree_interval_us(timing);
-        } else if timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US {
+        } else if self.has_lanes && timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US {
             // Bursts lengthen the prepare time, so only a queue on the link may lengthen the interval much.
             let max_us = timing.inbound_queue_us.max(timing.round_trip_us / 2);
             let prepare_us = self.smoothed_prepare_us.max(timing.round_trip_us);
@@ -196,12 +210,11 @@ impl Pacing {
 
     /// Returns how many blocks may lack their prepare certificate.
     pub fn choose_depth(&self, settings: &Settings, timing: &Timing) -> u64 {
-        let depth = if self.quorums.hub_count.is_some() || timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US {
-            WIDE_AREA_DEPTH
-        } else if self.last_block_bytes >= LARGE_BLOCK_BYTES {
-            LARGE_BLOCK_DEPTH
-        } else {
-            1
+        let depth = match self.has_lanes {
+            true if self.quorums.hub_count.is_some() => WIDE_AREA_DEPTH,
+            true if timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US => WIDE_AREA_DEPTH,
+            true if self.last_block_bytes >= LARGE_BLOCK_BYTES => LARGE_BLOCK_DEPTH,
+            _ => 1 + self.get_voter_count() / VOTERS_PER_OVERLAPPING_BLOCK,
         };
         settings.window.unwrap_or(depth).max(1)
     }

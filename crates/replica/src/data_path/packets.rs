@@ -338,7 +338,7 @@ mod tests {
     #[test]
     fn a_held_message_leaves_with_each_recipient_s_next_packet() {
         let (mut packets, [near, far]) = (Packets::default(), [1, 2].map(get_bank));
-        packets.hold_message(vec![near, far], Message::Complaint { epoch: 0, through_view: 0 });
+        packets.hold_message(vec![near, far], Message::Site(None));
         packets.schedule_packet(near, 1_000);
         packets.schedule_packet(far, 9_000);
         packets.schedule_packet(far, 5_000);

@@ -52,6 +52,7 @@ impl<S: Store> Replica<S> {
         if is_halted || !is_following {
             self.outbox.restart_timers(now_us);
             self.lanes.restart_timers();
+            self.restart_large_batch_timer();
             if !is_halted {
                 self.refuse_overdue_entries(limits.timeout_us);
             }
@@ -63,6 +64,10 @@ impl<S: Store> Replica<S> {
             self.review_inline_work(limits)?;
             let (longest_us, own_us) = self.inline_work.measure_waits_us(is_halted, now_us);
             waits = Waits { longest_us, own_us: waits.own_us.max(own_us) };
+        }
+        if is_following && !is_halted {
+            waits.longest_us =
+                waits.longest_us.max(limits.proposal_us * self.measure_omission_percent() / 100);
         }
         waits.longest_us = waits.longest_us.max(waits.own_us);
         // While other lanes serve this node, it only complains. A handover costs it a catch-up, and everybody a pause.
@@ -92,6 +97,12 @@ impl<S: Store> Replica<S> {
     /// Returns how long the own batches have waited for a proposal. A correct leader spaces large ones.
     fn measure_batch_wait_us(&mut self, limits: WaitLimits) -> u64 {
         let now_us = self.now.monotonic_us;
+        if !self.has_lanes() {
+            // That wait ends with the commit, which the view timer covers once the batch has been proposed.
+            let wait_us =
+                self.outbox.measure_wait_us(now_us).unwrap_or(0).max(self.measure_large_batch_wait_us());
+            return wait_us.saturating_sub(self.compute_base_timeout_us());
+        }
         let metering_us =
             compute_metering_us(2 << 20, self.pacing.get_credit_bytes(), self.pacing.get_prepare_us());
         let waits_us =
@@ -201,7 +212,10 @@ impl<S: Store> Replica<S> {
         if self.catch_up.lag.record_sizes(self.chain.ledger.get_size(), claimed_size, now_us) {
             let error = ErrorCode::Unavailable.with("the node is over a second behind the ledger, and the request may still take effect; repeat it through another node");
             self.refuse_waiting_receipts(&error);
-            for id in self.outbox.list_entries() {
+            let mut ids = self.outbox.list_entries();
+            // One missed staged batch causes such a lag, and a withdrawn offer wastes every copy of its batch.
+            ids.retain(|id| !self.staging.has_offer(id));
+            for id in ids {
                 self.outbox.remove_entry(id, now_us);
                 self.answer_waiters(id, error.clone().into());
             }

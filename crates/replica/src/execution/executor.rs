@@ -28,6 +28,7 @@ const MAX_JOB_COUNT: usize = 16;
 pub(crate) struct ProposalSlot {
     pub view: u64,
     pub parent_key: BlockKey,
+    pub has_lanes: bool,
 }
 
 #[derive(Debug)]

@@ -80,7 +80,7 @@ impl Fixture {
         fixture.parent = fixture.insert_block(root, ("parent", 1));
         fixture.sibling = fixture.insert_block(root, ("sibling", 2));
         fixture.child = fixture.insert_block(fixture.parent, ("child", 3));
-        fixture.slot = Some(ProposalSlot { view: 0, parent_key: fixture.parent });
+        fixture.slot = Some(ProposalSlot { view: 0, parent_key: fixture.parent, has_lanes: true });
         fixture
     }
 
@@ -121,7 +121,7 @@ impl Fixture {
     }
 
     fn insert_block(&mut self, parent_key: BlockKey, payment: (&str, u8)) -> BlockKey {
-        self.slot = Some(ProposalSlot { view: 0, parent_key });
+        self.slot = Some(ProposalSlot { view: 0, parent_key, has_lanes: true });
         let job = self.start_job(parent_key, self.build_own_purpose(), &[payment]);
         self.insert_result(parent_key, job)
     }
@@ -188,7 +188,7 @@ fn a_resolution_counts_against_the_memory_of_the_block_tree() {
     let items = vec![Item::Batch(batch.sign(&fixture.consortium.secrets[0].payment_key))];
     let (mut parent_key, mut byte_counts) = (fixture.child, Vec::new());
     for (time_ms, items) in [(TEST_TIME_MS, items), (TEST_TIME_MS + 1, Vec::new())] {
-        fixture.slot = Some(ProposalSlot { view: 0, parent_key });
+        fixture.slot = Some(ProposalSlot { view: 0, parent_key, has_lanes: true });
         let input =
             BlockInput { time_ms, inline: Payload { items, read_markers: Vec::new() }, contents: Vec::new() };
         let job = fixture.executor.start_job(&fixture.chain, parent_key, fixture.build_own_purpose(), input);
@@ -201,7 +201,7 @@ fn a_resolution_counts_against_the_memory_of_the_block_tree() {
 #[test]
 fn a_result_counts_only_if_its_parent_its_table_and_its_purpose_remain() {
     // Each event, and whether the leader's result and the voter's still count after it.
-    let cases: [(&str, Event, [bool; 2]); 11] = [
+    let cases: [(&str, Event, [bool; 2]); 12] = [
         ("nothing", |_| {}, [true, true]),
         ("the parent commits", |fixture| fixture.commit_block(fixture.parent), [true, true]),
         ("another branch commits", |fixture| fixture.commit_block(fixture.sibling), [false, false]),
@@ -216,6 +216,7 @@ fn a_result_counts_only_if_its_parent_its_table_and_its_purpose_remain() {
             |fixture| fixture.edit_slot(|slot| slot.parent_key.0 += 1),
             [false, true],
         ),
+        ("the data path changes", |fixture| fixture.edit_slot(|slot| slot.has_lanes = false), [false, true]),
         ("the cut is dropped", |fixture| fixture.has_cut = false, [true, false]),
     ];
     for (name, event, expected) in cases {

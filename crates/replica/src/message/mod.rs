@@ -3,6 +3,7 @@
 mod forwarding;
 mod lanes;
 mod overlay;
+mod staging;
 mod varint;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use meridel_types::{
 pub use forwarding::*;
 pub use lanes::*;
 pub use overlay::*;
+pub use staging::*;
 
 use crate::{EncodedEntries, StoredRange};
 
@@ -41,11 +43,17 @@ impl Channel {
     }
 }
 
-/// The data path of a logged block. Releases up to 0.4.0 had three, and every new block has `All`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Selects the data path. It changes no voting rule.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum VoteRouting {
+    /// No lanes: the leader sends blocks and certificates itself, and collects the votes.
     Collector,
+    /// Lanes, and votes to every voter.
     All,
+    /// No lanes: blocks go through relays, which combine the votes for the leader.
     Relays,
 }
 
@@ -74,6 +82,30 @@ pub struct Fragment {
     pub offset: u32,
     pub is_last: bool,
     pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Relayed {
+    Proposal(Arc<Proposal>),
+    Certificate(Arc<Certificate>),
+    StagedProposal(Arc<StagedProposal>),
+}
+
+impl Relayed {
+    pub fn get_header(&self) -> &Header {
+        match self {
+            Self::Proposal(proposal) => &proposal.header,
+            Self::Certificate(certificate) => &certificate.header,
+            Self::StagedProposal(staged) => &staged.proposal.header,
+        }
+    }
+}
+
+/// A leader's message, which the receiver also passes on to `recipients`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Relay {
+    pub message: Relayed,
+    pub recipients: Vec<BankId>,
 }
 
 /// A `Statement` without the chain id, which the connection has established. Votes are most of the
@@ -117,7 +149,7 @@ impl Vote {
     }
 }
 
-/// The votes of the sender's subtree.
+/// The votes that a relay has collected for the leader.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Aggregate {
     pub statement: Statement,
@@ -298,6 +330,7 @@ pub enum Message {
         needs_witnesses: bool,
     },
     RecoveryAnswer(Box<RecoveryAnswer>),
+    Relay(Box<Relay>),
     EntryRequest(EntryRequest),
     EntryResponse(Arc<EntryRange>),
     Aggregate(Box<Aggregate>),
@@ -310,11 +343,13 @@ pub enum Message {
         requester: BankId,
     },
     Fragment(Arc<Fragment>),
+    /// The lowest bank near the sender.
+    Site(Option<BankId>),
     Cut(Arc<Cut>),
     Status(Box<Status>),
     LaneData(Arc<LaneData>),
     Acknowledgments(Arc<Acknowledgments>),
-    /// Batches for the receiver's lane .
+    /// Batches for the receiver's lane or, without lanes, for its blocks.
     Handoff {
         epoch: u64,
         batches: Vec<SignedBatch>,
@@ -334,9 +369,13 @@ pub enum Message {
     HealthReport {
         state: MemberState,
         is_full: bool,
+        /// Whether the sender's `vote_routing` selects lanes.
+        prefers_lanes: bool,
         /// The sender's wall clock.
         clock_ms: u64,
     },
+    Staging(Box<StagingMessage>),
+    StagedProposal(Arc<StagedProposal>),
     CutPreview(Arc<CutPreview>),
     /// The leader of `view` ignores the sender's ping, or has stalled. It takes 2f + 1 of these to end a view.
     LeaderReport {
@@ -357,6 +396,12 @@ pub enum Message {
     },
 }
 
+impl From<StagingMessage> for Message {
+    fn from(message: StagingMessage) -> Self {
+        Self::Staging(Box::new(message))
+    }
+}
+
 impl Message {
     /// Returns the epoch of a consensus message.
     pub(crate) fn get_epoch(&self) -> Option<u64> {
@@ -372,8 +417,10 @@ impl Message {
             | Self::Handoff { epoch, .. }
             | Self::HandoverRequest { epoch, .. }
             | Self::HandoverGrant { epoch, .. } => Some(*epoch),
+            Self::Relay(relay) => Some(relay.message.get_header().epoch),
             Self::Cut(cut) => Some(cut.proposal.header.epoch),
             Self::ChildCut(child_cut) => Some(child_cut.cut.proposal.header.epoch),
+            Self::StagedProposal(staged) => Some(staged.proposal.header.epoch),
             Self::Overlay(message) => message.get_epoch(),
             Self::LaneData(data) => Some(data.epoch),
             Self::LaneReference(reference) => Some(reference.epoch),
@@ -384,12 +431,15 @@ impl Message {
 
     pub fn get_channel(&self) -> Channel {
         match self {
+            Self::Relay(relay) => relay.message.to_message().get_channel(),
             Self::Handoff { batches, .. }
                 if batches.iter().any(|batch| SizeClass::from_batch(batch) == SizeClass::Large) =>
             {
                 Channel::Payload
             }
+            Self::Staging(message) if matches!(**message, StagingMessage::Response(_)) => Channel::Payload,
             Self::Proposal(_)
+            | Self::StagedProposal(_)
             | Self::PullResponse(_)
             | Self::Chunks(_)
             | Self::ChildCut(_)

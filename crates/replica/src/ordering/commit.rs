@@ -156,7 +156,9 @@ impl<S: Store> Replica<S> {
         if self.chain.ledger.get_time_ms() < certificate.header.ledger.time_ms {
             self.restore_duplicate_table()?;
         }
+        let block_budget = self.view.block_budget.build_successor();
         self.reset_view();
+        (self.view.block_budget, self.view.follows_timely_view) = (block_budget, true);
         self.admission.is_governance_check_due = true;
         self.count_event("epoch_changes");
         if !self.log.is_replaying {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridel_consensus::VerifiedJustification;
 use meridel_ledger::Unorderable;
-use meridel_types::{Header, Payload};
+use meridel_types::{Header, Item, Payload};
 
 use crate::{
     Cut, CutPreview, Fallible, Justification, Message, Proposal, Replica, SizeClass, Store, VoteRouting,
@@ -12,6 +12,7 @@ use crate::{
     data_path::{
         lanes::{CutLimits, RangeContent, Skip},
         load_meter::compute_distance_bytes,
+        staging::omit_staged_batches,
     },
     execution::{AssembledBlock, BlockInput, JobPurpose, ProposalSlot},
     ordering::{
@@ -21,6 +22,8 @@ use crate::{
     overlay::repair::Repair,
 };
 
+/// On a local network without lanes, overlapping blocks cost more processor time than a smaller backlog justifies.
+const LOCAL_BACKLOG_BYTES: usize = 192 << 10;
 /// A block with this many times the bytes of the smallest job takes about a millisecond, which pays for a preview.
 const PREVIEW_SIZE_FACTOR: u64 = 4;
 
@@ -50,6 +53,7 @@ impl<S: Store> Replica<S> {
         (self.is_leader() && self.can_lead()).then(|| ProposalSlot {
             view: self.view.number,
             parent_key: self.view.last_proposal.map_or(first_parent_key, |(key, _)| key),
+            has_lanes: self.has_lanes(),
         })
     }
 
@@ -82,6 +86,7 @@ impl<S: Store> Replica<S> {
         }
         let Some((_, ledger)) = self.chain.find_state(key) else { return false };
         let has_batch = self.lanes.has_unordered_batches()
+            || self.staging.has_due_batch(self.now.monotonic_us)
             || SizeClass::ALL.iter().any(|class| self.carrier.has_batches(*class));
         let unprepared = list_unprepared_blocks(&self.chain, key, self.epoch.signer.get_highest().get_rank());
         // A view's empty first block does not hold up the work behind it.
@@ -90,8 +95,17 @@ impl<S: Store> Replica<S> {
             .count();
         (self.inline_work.get_count() > 0 || (has_batch && !ledger.is_halted()) || ledger.is_resolution_due())
             && !ledger.is_closing()
-            && (depth as u64) < self.pacing.choose_depth(&self.config.settings, &self.get_timing())
+            && (depth as u64) < self.choose_depth()
             && self.has_capacity_for_work(key)
+    }
+
+    fn choose_depth(&self) -> u64 {
+        let depth = self.pacing.choose_depth(&self.config.settings, &self.get_timing());
+        let has_full_block = !self.has_lanes()
+            && self.config.settings.window.is_none()
+            && self.carrier.get_byte_count() as u64 >= self.view.block_budget.get_byte_count()
+            && (self.peers.is_wide_area() || self.carrier.get_byte_count() >= LOCAL_BACKLOG_BYTES);
+        if has_full_block { depth.max(self.view.block_budget.get_depth()) } else { depth }
     }
 
     /// The leader stays well below the limits of voters, whose commits may lag behind its own.
@@ -104,11 +118,19 @@ impl<S: Store> Replica<S> {
         let mut selection = BlockInput { time_ms: self.now.unix_ms, ..BlockInput::default() };
         let Some((_, ledger)) = self.chain.find_state(parent_key) else { return Ok(selection) };
         let (is_halted, timing) = (ledger.is_halted(), self.get_timing());
-        if ledger.is_closing() || !self.has_capacity_for_work(parent_key) {
+        // Relays drop a justification, so with relays a view's first block goes to everyone and must be small.
+        let is_sent_directly = self.view.last_proposal.is_none() && self.uses_relays();
+        if ledger.is_closing() || is_sent_directly || !self.has_capacity_for_work(parent_key) {
             return Ok(selection);
         }
-        let budget_bytes = self.inline_work.compute_item_budget_bytes(self.pacemaker.has_recent_failure());
-        for work in self.inline_work.take_proposable(budget_bytes, is_halted, timing.now_us) {
+        let budget_bytes = match self.has_lanes() {
+            true => 2 * self.inline_work.compute_item_budget_bytes(self.pacemaker.has_recent_failure()),
+            false => {
+                (self.view.block_budget.get_byte_count() / self.pacemaker.get_commit_backoff_factor())
+                    as usize
+            }
+        };
+        for work in self.inline_work.take_proposable(budget_bytes / 2, is_halted, timing.now_us) {
             match work {
                 Work::ReadMarker(marker) => selection.inline.read_markers.push(marker),
                 Work::Item(item) => selection.inline.items.push(item),
@@ -117,6 +139,20 @@ impl<S: Store> Replica<S> {
         // One more batch, and as many bytes of successors, still leave a valid block.
         let block_bytes = self.config.settings.target_block_bytes.clamp(1, MAX_BLOCK_BYTES / 4);
         if is_halted {
+            return Ok(selection);
+        } else if !self.has_lanes() {
+            let inline_bytes = selection.inline.compute_encoded_length().min(budget_bytes / 2);
+            self.select_carried_batches(
+                parent_key,
+                block_bytes.min(budget_bytes - inline_bytes),
+                &mut selection.inline.items,
+            )?;
+            self.staging.select_batches(
+                parent_key.0 + 1,
+                block_bytes,
+                &mut selection.inline.items,
+                timing.now_us,
+            );
             return Ok(selection);
         }
         self.cutter.suspend_optimism(&self.list_stalling_owners(), timing.now_us);
@@ -151,6 +187,33 @@ impl<S: Store> Replica<S> {
         let successors = self.lanes.collect_successors(keys, &parent_key.1, MAX_BLOCK_BYTES / 8);
         selection.contents.extend(successors);
         Ok(selection)
+    }
+
+    /// The two classes take turns at going first.
+    fn select_carried_batches(
+        &mut self,
+        parent_key: BlockKey,
+        max_bytes: usize,
+        items: &mut Vec<Item>,
+    ) -> Fallible {
+        let index = self.chain.build_index(parent_key, &self.store);
+        let Some((_, ledger)) = self.chain.find_state(parent_key) else { return Ok(()) };
+        let (mut classes, mut byte_count) = (SizeClass::ALL, 0);
+        classes.rotate_left(self.view.last_proposal.map_or(0, |((height, _), _)| height as usize % 2));
+        for class in classes {
+            while byte_count < max_bytes
+                && let Some(batch) = self.carrier.pop_batch(class)
+            {
+                let (batch_bytes, item) = (batch.get_encoded_length(), Item::Batch(batch));
+                // Origins repeat what the previous leader has ordered, and those copies must not use up the budget.
+                let verdict = ledger.check_item(&item, ledger.get_time_ms(), &index)?;
+                if !matches!(verdict, Err(Unorderable::Duplicate { .. })) {
+                    byte_count += batch_bytes;
+                    items.push(item);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Drops the inline items that the ledger has refused, here and from `inline`.
@@ -225,6 +288,9 @@ impl<S: Store> Replica<S> {
             read_count: payload.read_markers.len() as u32,
             ledger: commitment,
         };
+        if !self.has_lanes() {
+            inline.items.clear();
+        }
         self.drop_refused_items(&mut inline, &skips);
         self.view
             .cut_budget
@@ -234,7 +300,7 @@ impl<S: Store> Replica<S> {
         let verified = timeout_certificate
             .map(|timeouts| VerifiedJustification { timeouts, parent: self.epoch.highest.clone() });
         let justification = verified.as_ref().map(Justification::from);
-        let routing = VoteRouting::All;
+        let routing = if self.uses_relays() { VoteRouting::Relays } else { VoteRouting::All };
         let proposal =
             Arc::new(Proposal { header, signature: signed.signature, routing, justification, payload });
         self.send_proposal(&proposal, inline, &contents);
@@ -249,14 +315,24 @@ impl<S: Store> Replica<S> {
     }
 
     fn send_proposal(&mut self, proposal: &Arc<Proposal>, inline: Payload, contents: &[RangeContent]) {
-        let credit_bytes = self.pacing.get_credit_bytes() as u32;
-        let ranges = Vec::from_iter(contents.iter().map(|content| content.range));
-        self.pacing.record_grant(credit_bytes);
-        self.lanes.record_cut(&ranges);
-        let proposal =
-            Proposal { payload: inline, justification: proposal.justification.clone(), ..**proposal };
-        let cut = Arc::new(Cut { proposal, ranges, credit_bytes });
-        self.send_message(self.get_other_hubs().to_vec(), Message::Cut(Arc::clone(&cut)));
-        self.send_child_cut(&cut, contents);
+        if self.has_lanes() {
+            let credit_bytes = self.pacing.get_credit_bytes() as u32;
+            let ranges = Vec::from_iter(contents.iter().map(|content| content.range));
+            self.pacing.record_grant(credit_bytes);
+            self.lanes.record_cut(&ranges);
+            let proposal =
+                Proposal { payload: inline, justification: proposal.justification.clone(), ..**proposal };
+            let cut = Arc::new(Cut { proposal, ranges, credit_bytes });
+            self.send_message(self.get_other_hubs().to_vec(), Message::Cut(Arc::clone(&cut)));
+            self.send_child_cut(&cut, contents);
+        } else if self.view.last_proposal.is_none() {
+            self.send_message(self.epoch.collect_other_members(), Message::Proposal(Arc::clone(proposal)));
+        } else {
+            let hashes = self.staging.record_proposal(proposal, self.now.monotonic_us);
+            self.disseminate_message(
+                self.epoch.collect_other_members(),
+                omit_staged_batches(proposal, &hashes),
+            );
+        }
     }
 }

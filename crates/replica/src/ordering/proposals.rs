@@ -79,8 +79,8 @@ impl<S: Store> Replica<S> {
         true
     }
 
-    /// Runs before `committed` becomes the root. With trees only its parent sees a vote, so nobody else
-    /// may know of a block that the leader has given only this node.
+    /// Runs before `committed` becomes the root. Votes may go to the leader alone, so nobody else knows
+    /// of a block that it has given only this node.
     pub(crate) fn publish_conflicting_proposal(&mut self, committed: &Header) {
         let branch: Vec<_> =
             self.chain.get_branch(compute_block_key(committed)).map(|block| block.reference).collect();
@@ -338,8 +338,13 @@ impl<S: Store> Replica<S> {
             self.record_ordered_block(key);
         }
         self.due.deferred_retry = true;
-        // Votes may have overtaken the block, and other voters may still need this node's.
-        self.cast_prepare_votes()?;
+        if self.uses_relays() {
+            // The vote must wait until its return path has been recorded.
+            self.due.prepare_votes = true;
+        } else {
+            // Votes may have overtaken the block, and other voters may still need this node's.
+            self.cast_prepare_votes()?;
+        }
         self.certify_block(key, StatementKind::Prepare)?;
         self.certify_block(key, StatementKind::Commit)
     }

@@ -95,6 +95,17 @@ impl<S: Store> Replica<S> {
         let Some(block) = self.chain.find_block(key) else { return Ok(()) };
         let (statement, vote) = (signed.statement, Vote::from(signed));
         let message = Message::Vote(Box::new(vote));
+        if self.uses_relays() {
+            if self.is_leader() {
+                return self.handle_vote(self.config.bank, &vote).map(drop);
+            }
+            if statement.kind == StatementKind::Prepare {
+                self.view.unpublished_vote = Some(vote);
+            }
+            let recipients = self.take_return_path(vote).unwrap_or_else(|| vec![self.view.leader]);
+            self.send_message(recipients, message);
+            return Ok(());
+        }
         if self.overlay.has_trees() {
             if self.view.votes_directly {
                 self.send_to(self.view.leader, message.clone());
@@ -163,6 +174,7 @@ impl<S: Store> Replica<S> {
         self.peers.by_bank.entry(sender).and_modify(|peer| peer.needs_catch_up = false);
         let signed = SignedStatement { statement, signature: vote.signature };
         let recorded = self.epoch.tally.record_statement(membership, voter, signed);
+        self.collect_vote(voter, &statement);
         if self.collector.has_sender(voter) {
             self.record_tree_votes(sender, &statement, [voter].into_iter());
         }
@@ -224,9 +236,14 @@ impl<S: Store> Replica<S> {
             match self.epoch.tally.build_certificate(&self.epoch.membership, kind, &proposal.header) {
                 Ok(Some(certificate)) => break certificate,
                 Ok(None) => return Ok(()),
-                Err(senders) => self.ban_voters(senders, "invalid vote"),
+                Err(senders) => self.reject_votes(senders),
             }
         };
+        if self.uses_relays() && self.epoch.find_leader(proposal.header.view) == self.config.bank {
+            self.publish_certificate(&certificate);
+        } else {
+            self.flush_collection(proposal.header.get_rank(), kind);
+        }
         self.adopt_certificate(certificate)
     }
 
@@ -241,6 +258,16 @@ impl<S: Store> Replica<S> {
         sender: BankId,
         certificate: &Arc<Certificate>,
     ) -> Fallible<Disposition> {
+        self.relay_certificate(sender, certificate, Vec::new())
+    }
+
+    /// Adopts a new and valid certificate, and passes it on to `recipients`.
+    pub(crate) fn relay_certificate(
+        &mut self,
+        sender: BankId,
+        certificate: &Arc<Certificate>,
+        recipients: Vec<BankId>,
+    ) -> Fallible<Disposition> {
         if !self.is_new_certificate(certificate.kind, certificate.header.get_rank()) {
             return Ok(Disposition::Done);
         }
@@ -251,6 +278,7 @@ impl<S: Store> Replica<S> {
         match self.epoch.membership.verify_certificate(certificate) {
             Ok(certificate) => {
                 self.refund_peer(sender, Channel::Control, borsh::object_length(&*certificate).unwrap_or(0));
+                self.send_message(recipients, Message::Certificate(certificate.to_arc()));
                 self.adopt_certificate(certificate)?;
             }
             Err(error) => self.ban_peer(sender, &error.message),
@@ -271,11 +299,19 @@ impl<S: Store> Replica<S> {
             let wait_us = self.now.monotonic_us - block.received_us;
             let timing = self.get_timing();
             self.pacing.record_prepared_block(wait_us, block.byte_count, &timing);
+            let sent_bytes =
+                block.byte_count.saturating_sub(self.staging.count_proposed_bytes(certificate.header.height));
+            self.view.block_budget.record_prepared_block(
+                sent_bytes as u64,
+                wait_us,
+                self.peers.distance_us,
+                timing.timeout_us,
+            );
             self.add_to_counter("prepare_wait_us", wait_us);
             self.count_event("prepare_certificates");
             self.adjust_credit();
         }
-        self.view.certified_us = self.now.monotonic_us;
+        self.view.relaying.certified_us = self.now.monotonic_us;
         self.record_prepare_certificate(certificate.header.view);
         self.raise_highest(&certificate)?;
         if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {

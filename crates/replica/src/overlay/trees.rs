@@ -21,7 +21,7 @@ impl<S: Store> Replica<S> {
     /// Runs at a start, and in each new epoch.
     pub(crate) fn rebuild_overlay(&mut self) {
         let (membership, own_bank) = (&self.epoch.membership, self.config.bank);
-        let hub_count = self.config.settings.choose_hub_count(membership.get_voter_count());
+        let hub_count = self.config.settings.hub_count.filter(|_| self.are_lanes_selected);
         self.overlay = Overlay::new(membership, hub_count, own_bank, &self.overlay);
         self.reset_collector();
     }

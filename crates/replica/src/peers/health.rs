@@ -218,9 +218,10 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn send_health_report(&mut self, recipients: Vec<BankId>) {
         if let Some((state, is_full)) = self.health.report {
+            let prefers_lanes = self.config.settings.prefers_lanes();
             self.send_message(
                 recipients,
-                Message::HealthReport { state, is_full, clock_ms: self.now.unix_ms },
+                Message::HealthReport { state, is_full, prefers_lanes, clock_ms: self.now.unix_ms },
             );
         }
     }
@@ -241,11 +242,16 @@ impl<S: Store> Replica<S> {
         sender: BankId,
         state: MemberState,
         is_full: bool,
-
+        prefers_lanes: bool,
         clock_ms: u64,
     ) {
         if let Some(peer) = self.peers.by_bank.get_mut(&sender) {
             (peer.reported_state, peer.has_full_history) = (Some(state), is_full);
+            // A setting changes only with a restart, and each change of the path repeats all open batches.
+            if peer.prefers_lanes.is_none() {
+                peer.prefers_lanes = Some(prefers_lanes);
+                self.review_data_path();
+            }
         }
         let offset_ms = self.compute_clock_offset_ms(clock_ms);
         self.health.peer_clock_offsets_ms.insert(sender, offset_ms);

@@ -110,6 +110,7 @@ impl<S: Store> Replica<S> {
     /// A message is charged as a whole, so that the budget never cuts off a solicited one.
     fn receive_fragment(&mut self, sender: BankId, fragment: &Fragment) -> Fallible {
         let now_us = self.now.monotonic_us;
+        self.record_staged_fragment(sender, fragment);
         let Some(peer) = self.peers.by_bank.get_mut(&sender) else { return Ok(()) };
         let wasted_bytes = match peer.assembler.push_fragment(fragment, now_us) {
             Assembled::Incomplete => {

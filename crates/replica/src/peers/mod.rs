@@ -41,6 +41,8 @@ pub(crate) struct Peer {
     pub has_full_history: bool,
     /// With trees, the first ping from then on repeats this node's health report.
     pub next_report_us: u64,
+    /// From the first health report on the current connection.
+    pub prefers_lanes: Option<bool>,
     /// The oldest claim that this node has not reached, and when it arrived.
     pub claim: Option<(Progress, u64)>,
     /// When the oldest ping went out that no message has followed.
@@ -193,7 +195,8 @@ impl<S: Store> Replica<S> {
             lowest_near.filter(|_| self.peers.is_wide_area()).map(|bank| self.config.bank.min(*bank));
         let round_ms = self.config.settings.ping_interval_ms.saturating_mul(voters.len() as u64);
         // Only the owners of lanes measure the queues between pings.
-        let is_median_slow = round_ms > MAX_ROUND_MS && self.overlay.get_parent().is_some();
+        let is_median_slow =
+            round_ms > MAX_ROUND_MS && (!self.has_lanes() || self.overlay.get_parent().is_some());
         if has_jumped && is_median_slow && self.find_voter(sender).is_some() {
             self.send_ping(sender);
             (0..PINGS_PER_JUMP).for_each(|_| self.ping_in_turn(true));
@@ -206,6 +209,9 @@ impl<S: Store> Replica<S> {
         }
         self.send_to(sender, Message::Pong { id, progress: self.get_progress() });
         self.send_tree_report(sender);
+        if self.peers.is_wide_area() && self.uses_relays() {
+            self.send_to(sender, Message::Site(self.peers.site));
+        }
     }
 
     pub(crate) fn record_progress(&mut self, sender: BankId, progress: Progress) {

@@ -70,7 +70,7 @@ impl Waste {
         self.byte_count.checked_sub(BURST_BYTES).map(|excess_bytes| excess_bytes * 1000 / BYTES_PER_MS)
     }
 
-    /// A leader can send a child the blocks that its correct parent passes on. So the first copy of an
+    /// A leader can tell a correct relay to send blocks that the recipient holds. So the first copy of an
     /// authentic block, which has just been charged `byte_count`, is refunded.
     /// Copies can outlast their view, but only as many as were under way.
     pub fn discount_block(&mut self, block: (u64, Rank), byte_count: usize, view: u64) {

@@ -370,6 +370,7 @@ impl<S: Store> Replica<S> {
             && !matches!(
                 message,
                 Message::Ping { .. }
+                    | Message::Site(_)
                     | Message::HealthReport { .. }
                     | Message::EntryRequest(_)
                     | Message::EntryResponse(_)

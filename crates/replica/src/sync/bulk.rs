@@ -1,6 +1,9 @@
 //! Paces the responses to peers that catch up, so that they take only what lanes and votes leave of the link.
 //!
-//! The pace follows the median queueing delay to the voters.
+//! The pace follows the median queueing delay to the voters. That misses a queue at one recipient, so a staged
+//! batch also waits for that recipient's credit.
+
+use std::collections::{BTreeMap, VecDeque};
 
 use meridel_types::BankId;
 
@@ -27,10 +30,20 @@ const INITIAL_BYTES_PER_S: u64 = 8_000_000;
 const MAX_BYTES_PER_S: u64 = 100_000_000;
 /// What may leave at once after a pause, so that a late poll loses no time.
 const BURST_US: u64 = 4_000;
+/// A message without new credit for this long is dropped, since it keeps other responses from its recipient.
+const CREDIT_TIMEOUT_US: u64 = 3_000_000;
+
+/// The parts of a message that wait for credit.
+#[derive(Debug)]
+struct Withheld {
+    parts: VecDeque<Message>,
+    expiry_us: u64,
+}
 
 #[derive(Debug)]
 pub(crate) struct Bulk {
     queue: FairQueue<BankId, (BankId, Message)>,
+    withheld: BTreeMap<BankId, Withheld>,
     bytes_per_s: Window,
     next_send_us: u64,
     /// The ledger's rate in the last interval, and this node's least share of a catch-up.
@@ -45,6 +58,7 @@ impl Default for Bulk {
         let bytes_per_s = Window::new(MIN_BYTES_PER_S, INITIAL_BYTES_PER_S, MAX_BYTES_PER_S);
         Self {
             queue: FairQueue::default(),
+            withheld: BTreeMap::new(),
             bytes_per_s,
             next_send_us: 0,
             ledger_bytes_per_s: 0,
@@ -68,12 +82,47 @@ impl Bulk {
     }
 
     pub fn has_queued(&self, bank: BankId) -> bool {
-        self.queue.find_first(bank).is_some()
+        self.queue.find_first(bank).is_some() || self.withheld.contains_key(&bank)
     }
 
     /// `recipient` must have nothing queued.
     pub fn enqueue_message(&mut self, recipient: BankId, message: Message) {
-        for part in split_message(message) {
+        self.enqueue_parts(recipient, split_message(message));
+    }
+
+    /// Like [`Self::enqueue_message`], but only the first part needs no credit.
+    pub fn enqueue_on_credit(&mut self, recipient: BankId, message: Message, now_us: u64) {
+        self.withheld.insert(recipient, Withheld { parts: split_message(message).into(), expiry_us: now_us });
+        self.add_credit(recipient, 1, now_us);
+    }
+
+    /// Returns true if any part has waited for it.
+    pub fn add_credit(&mut self, recipient: BankId, part_count: usize, now_us: u64) -> bool {
+        let Some(withheld) = self.withheld.get_mut(&recipient).filter(|_| part_count > 0) else {
+            return false;
+        };
+        let parts = withheld.parts.drain(..part_count.min(withheld.parts.len())).collect();
+        withheld.expiry_us = now_us + CREDIT_TIMEOUT_US;
+        if withheld.parts.is_empty() {
+            self.withheld.remove(&recipient);
+        }
+        self.enqueue_parts(recipient, parts);
+        true
+    }
+
+    /// Returns their recipients. A recipient owes no credit while its parts wait for the pace.
+    pub fn drop_expired_messages(&mut self, now_us: u64) -> Vec<BankId> {
+        let expired = self.withheld.extract_if(.., |bank, withheld| {
+            if self.queue.find_first(*bank).is_some() {
+                withheld.expiry_us = now_us + CREDIT_TIMEOUT_US;
+            }
+            now_us >= withheld.expiry_us
+        });
+        expired.map(|(bank, _)| bank).collect()
+    }
+
+    fn enqueue_parts(&mut self, recipient: BankId, parts: Vec<Message>) {
+        for part in parts {
             let byte_count = part.compute_encoded_length();
             self.queue.push_back(recipient, (recipient, part), byte_count, 1);
         }
@@ -81,6 +130,7 @@ impl Bulk {
 
     /// A new connection carries none of the old one's bytes.
     pub fn drop_messages(&mut self, bank: BankId) {
+        self.withheld.remove(&bank);
         while self.queue.discard_first(bank).is_some() {}
     }
 

@@ -81,6 +81,34 @@ impl<S: Store> Replica<S> {
         false
     }
 
+    /// A relay that withholds a block is the first to show it with a later message, and may withhold a response too.
+    /// A quorum has that block, so any other voter is a better source.
+    fn choose_source_among_relays(&mut self, mut claimants: Vec<BankId>) -> Option<BankId> {
+        let has_answered = |bank: &BankId| {
+            self.peers
+                .by_bank
+                .get(bank)
+                .is_some_and(|peer| peer.is_connected && peer.sync_request_id.is_none())
+        };
+        if claimants.iter().any(has_answered) {
+            claimants.retain(has_answered);
+        }
+        let &[relay] = &claimants[..] else { return self.draw_bank(&claimants) };
+        let (own, peer) = (self.get_progress(), self.peers.by_bank.get(&relay)?);
+        if relay == self.view.leader || peer.claim.is_some_and(|(claim, _)| claim.is_ahead_of(&own)) {
+            return Some(relay);
+        }
+        let mut others = self.epoch.other_voters.clone();
+        others.retain(|bank| *bank != relay && has_answered(bank) && !self.is_receiving_from(*bank));
+        // Its message may be false, so it pays for the request.
+        self.peers.by_bank.get_mut(&relay)?.sync_backoff.extend(
+            self.now.monotonic_us,
+            MIN_BACKOFF_US,
+            MAX_BACKOFF_US,
+        );
+        self.draw_bank(&others).or(Some(relay))
+    }
+
     pub(crate) fn request_sync_if_behind(&mut self) {
         let first_link_epoch = self.prepare_state_sync();
         // A page would repeat the entries that are being downloaded.
@@ -93,18 +121,21 @@ impl<S: Store> Replica<S> {
         let is_urgent = std::mem::take(&mut self.catch_up.is_active) || self.is_recovering();
         // A page would skip the blocks that are being pulled, and can leave this node detached.
         // No pull brings the certificates with which a voter that has timed out enters the next view.
-        let is_voting = !self.epoch.signer.has_timed_out();
+        let is_voting = !self.epoch.signer.has_timed_out() || !self.has_lanes();
         let is_pulling = self.pulls.is_pulling(own.highest_rank.height + 1) && is_voting;
-        let certified_us = if is_voting { self.view.certified_us } else { 0 };
+        let certified_us = if is_voting { self.view.relaying.certified_us } else { 0 };
         let is_beyond_pulls = |progress: &Progress| {
             progress.epoch == own.epoch
                 && progress.committed_rank.height > own.highest_rank.height + KEPT_BLOCK_COUNT as u64
         };
-        let is_far = self.count_voters(is_beyond_pulls) > self.epoch.membership.get_fault_bound().into();
+        let is_far = self.has_lanes()
+            && self.count_voters(is_beyond_pulls) > self.epoch.membership.get_fault_bound().into();
         let delay_us = match (is_pulling, is_urgent) {
             _ if is_far => 0,
             (true, _) => timeout_us,
             (false, true) => 0,
+            // Blocks that carry their payload take longer on the links that have caused a backoff.
+            (false, false) if !self.has_lanes() => self.compute_view_timeout_us() / 4,
             (false, false) => timeout_us / 4,
         };
         let (mut is_behind, mut candidates) = (false, Vec::new());
@@ -117,8 +148,8 @@ impl<S: Store> Replica<S> {
             if since_us
                 .is_some_and(|since_us| now_us >= since_us.max(certified_us) + delay_us)
                 && now_us >= peer.sync_backoff.until_us.max(peer.banned_until_us)
-                // The response would wait behind an earlier one.
-                && !(peer.sync_request_id.is_some() && self.is_receiving_from(bank))
+                // The response would wait behind an earlier one, or behind a staged batch.
+                && !((peer.sync_request_id.is_some() || !self.has_lanes()) && self.is_receiving_from(bank))
             {
                 candidates.push(bank);
             }
@@ -132,12 +163,16 @@ impl<S: Store> Replica<S> {
         }
         let (voters, observers): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|bank| self.is_verified_voter(*bank));
-        // A voter that has failed is asked again only after all others, so each liar costs one timeout.
-        let get_backoff_us = |bank: &BankId| self.peers.by_bank[bank].sync_backoff.until_us;
-        let min_us = voters.iter().map(get_backoff_us).min();
-        let voter = self.draw_bank(&Vec::from_iter(
-            voters.iter().copied().filter(|bank| Some(get_backoff_us(bank)) == min_us),
-        ));
+        let voter = if self.uses_relays() {
+            self.choose_source_among_relays(voters)
+        } else {
+            // A voter that has failed is asked again only after all others, so each liar costs one timeout.
+            let get_backoff_us = |bank: &BankId| self.peers.by_bank[bank].sync_backoff.until_us;
+            let min_us = voters.iter().map(get_backoff_us).min();
+            self.draw_bank(&Vec::from_iter(
+                voters.iter().copied().filter(|bank| Some(get_backoff_us(bank)) == min_us),
+            ))
+        };
         let observer =
             || self.draw_bank(if now_us >= self.catch_up.next_observer_us { &observers } else { &[] });
         let Some(bank) = voter.or_else(observer) else { return };
@@ -379,7 +414,7 @@ impl<S: Store> Replica<S> {
         } else {
             missing_count > MAX_ENTRIES_PER_REQUEST
         };
-        if needs_pings && !self.log.is_replaying {
+        if needs_pings && self.has_lanes() && !self.log.is_replaying {
             self.epoch.other_voters.clone().into_iter().for_each(|bank| self.send_ping(bank));
         }
     }

@@ -155,7 +155,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn serve_next_sync_request(&mut self) -> Fallible<Option<u64>> {
         let (now_us, server_count) = (self.now.monotonic_us, self.epoch.other_voters.len().max(1) as u64);
         self.bulk.record_traffic(self.peers.committed_bytes, server_count, now_us);
-        if let Some(certificate) = self.chain.commit.as_ref() {
+        if let Some(certificate) = self.chain.commit.as_ref().filter(|_| self.has_lanes()) {
             self.serving.record_commit(self.chain.root.get_hash(), certificate);
         }
         if self.serving.requests.is_empty() || now_us < self.serving.next_response_us {

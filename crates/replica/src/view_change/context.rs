@@ -8,6 +8,8 @@ pub(crate) struct ViewContext {
     pub now_us: u64,
     pub own_bank: BankId,
     pub fault_bound: u16,
+    pub has_lanes: bool,
+    pub uses_relays: bool,
     /// The cluster is so large that a message to every voter from every voter is a last resort.
     pub has_timeout_collector: bool,
 
@@ -81,12 +83,14 @@ pub(super) mod testing {
         BankId::from_devnet_index(index)
     }
 
-    /// Returns the context of bank 6 of 7, a follower , at the start of `view`. Bank `view % 7` leads.
+    /// Returns the context of bank 6 of 7, a follower with lanes, at the start of `view`. Bank `view % 7` leads.
     pub fn build_context(view: u64, now_us: u64) -> ViewContext {
         ViewContext {
             now_us,
             own_bank: get_bank(6),
             fault_bound: 2,
+            has_lanes: true,
+            uses_relays: false,
             has_timeout_collector: false,
             view,
             leader: get_bank(view as usize % VOTER_COUNT),

@@ -18,6 +18,8 @@ pub(crate) struct Lateness {
     /// The time for which work has been overdue in this view. It only fades, so a leader gains nothing by a pause.
     overdue_us: u64,
     reviewed_us: u64,
+    /// Work counts as on time only from here on.
+    recovery_start_us: u64,
     was_late: bool,
 }
 
@@ -54,6 +56,11 @@ impl Lateness {
         *self = Self { late_us: self.late_us * 7 / 8, reviewed_us: self.reviewed_us, ..Self::default() };
     }
 
+    /// Keeps the backoff until `time_us`, unless the view ends.
+    pub fn delay_recovery(&mut self, time_us: u64) {
+        self.recovery_start_us = time_us;
+    }
+
     /// Returns true if the backoff may fall by a step.
     pub fn record_review(&mut self, review: Review, now_us: u64) -> bool {
         let Review { wait_us, limit_us, tolerance_us, backoff_factor } = review;
@@ -71,7 +78,8 @@ impl Lateness {
         };
         self.was_late = wait_us >= limit_us;
         let recovered_count = self.on_time_us / RECOVERY_STEP_US;
-        self.on_time_us = if self.was_late { 0 } else { self.on_time_us + step_us };
+        self.on_time_us =
+            if self.was_late || now_us < self.recovery_start_us { 0 } else { self.on_time_us + step_us };
         self.on_time_us / RECOVERY_STEP_US > recovered_count
     }
 }

@@ -1,7 +1,7 @@
 //! Passes the replica's events and measurements to the pacemaker, and carries out its actions.
 
 use meridel_consensus::Fence;
-use meridel_types::{BankId, TimeoutCertificate, Verified};
+use meridel_types::{BankId, Rank, TimeoutCertificate, Verified};
 
 use super::{
     context::{Leaders, ViewContext},
@@ -58,7 +58,9 @@ impl<S: Store> Replica<S> {
             now_us: self.now.monotonic_us,
             own_bank: self.config.bank,
             fault_bound: membership.get_fault_bound(),
-            has_timeout_collector: self.overlay.has_trees(),
+            has_lanes: self.has_lanes(),
+            uses_relays: self.uses_relays(),
+            has_timeout_collector: self.has_timeout_collector(),
             view,
             leader: self.view.leader,
             view_started_us: self.view.started_us,
@@ -131,7 +133,8 @@ impl<S: Store> Replica<S> {
     /// Runs before a prepare certificate of `view` becomes the highest.
     pub(crate) fn record_prepare_certificate(&mut self, view: u64) {
         if view == self.view.number {
-            self.pacemaker.record_certificate(&self.build_view_context());
+            let is_first = self.epoch.signer.get_highest().get_rank() < Rank { view, height: 1 };
+            self.pacemaker.record_certificate(&self.build_view_context(), is_first);
         }
     }
 
@@ -171,8 +174,9 @@ impl<S: Store> Replica<S> {
         let has_work = self.has_waiting_work()
             || self.pacemaker.is_awaiting_commit()
             || self.lanes.has_unordered_batches();
-        // The margins are shorter than a block's way through the trees, and than the queues of single links under congestion.
-        let has_short_paths = !self.overlay.has_trees()
+        // The margins are shorter than a block's way through relays or trees, and than the queues of single links under congestion.
+        let has_short_paths = !self.uses_relays()
+            && !self.overlay.has_trees()
             && !self.has_queues()
             && !self.outbox.is_congested(self.now.monotonic_us);
         if !has_work || !has_short_paths || !self.lanes.is_active() || !self.is_following() {
@@ -224,7 +228,11 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn handle_handover_request(&mut self, sender: BankId, fence: u64) {
-        if self.find_voter(sender).is_some() && (self.view.number..=self.view.number + 1).contains(&fence) {
+        if self.find_voter(sender).is_none() {
+            if fence == self.view.number && !self.has_lanes() {
+                self.pacemaker.record_observer_request(self.now.monotonic_us);
+            }
+        } else if (self.view.number..=self.view.number + 1).contains(&fence) {
             self.pacemaker.record_handover_request(sender, fence);
             self.due.view_review = true;
         }
@@ -240,15 +248,19 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn review_view(&mut self) -> Fallible {
         self.build_timeout_certificate()?;
-        if self.epoch.signer.get_index().is_none() {
+        let is_voter = self.epoch.signer.get_index().is_some();
+        // Voters can watch only the small batches of a member without a vote.
+        if is_voter || (self.pacemaker.needs_handover() && !self.has_lanes()) {
+            let fence = match self.epoch.signer.get_fence() {
+                Fence::Set { view, .. } => Some(view),
+                Fence::Unknown | Fence::Absent => None,
+            };
+            let request = self.pacemaker.poll_handover_request(&self.build_view_context(), fence);
+            request.into_iter().for_each(|action| self.perform_view_action(action));
+        }
+        if !is_voter {
             return Ok(());
         }
-        let fence = match self.epoch.signer.get_fence() {
-            Fence::Set { view, .. } => Some(view),
-            Fence::Unknown | Fence::Absent => None,
-        };
-        let request = self.pacemaker.poll_handover_request(&self.build_view_context(), fence);
-        request.into_iter().for_each(|action| self.perform_view_action(action));
         self.send_complaint();
         let signer = &self.epoch.signer;
         if !signer.has_timed_out()
@@ -336,14 +348,22 @@ impl<S: Store> Replica<S> {
             return;
         }
         let context = self.build_view_context();
-        self.pacemaker.end_view(&context);
+        self.pacemaker.end_view(&context, !self.inline_work.list_debtors().is_empty());
         self.count_event(if timeout_certificate.is_some() {
             "view_changes"
         } else {
             "views_entered_by_certificate"
         });
         self.epoch.timeout_certificate = timeout_certificate.cloned();
+        let block_budget = self.view.block_budget.build_successor();
+        // If only a backlog has ended the view, smaller blocks would end the next one too.
+        let had_timely_blocks = !self.pacemaker.has_commit_timer_expired()
+            && self.compute_commit_age_us(context.now_us) < context.base_timeout_us;
         self.reset_view();
+        self.view.follows_timely_view = !self.pacemaker.follows_failed_view();
+        if self.view.follows_timely_view || had_timely_blocks {
+            self.view.block_budget = block_budget;
+        }
         self.epoch.tally.prune_below(self.compute_tally_floor());
         self.epoch.timeouts.prune_below(self.view.number);
         self.start_view();
@@ -357,7 +377,7 @@ impl<S: Store> Replica<S> {
     fn start_view(&mut self) {
         tracing::debug!(epoch = self.epoch.membership.get_epoch(), view = self.view.number, leader = %self.view.leader, "entered a view");
         self.release_leader_throttle();
-        self.pacemaker.start_view();
+        self.pacemaker.start_view(&self.build_view_context());
         self.enter_data_path_view();
         (self.due.deferred_retry, self.due.view_review, self.due.prepare_votes) = (true, true, true);
     }

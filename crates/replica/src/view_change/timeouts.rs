@@ -9,6 +9,10 @@ use meridel_types::{BankId, TimeoutCertificate, Verified};
 use crate::{Fallible, Message, Progress, Replica, Store, Timeout, persistence::log::Record};
 
 impl<S: Store> Replica<S> {
+    pub(super) fn has_timeout_collector(&self) -> bool {
+        self.uses_relays() || self.overlay.has_trees()
+    }
+
     /// Returns the first of the next leaders that this node does not suspect.
     fn find_timeout_collector(&self, view: u64) -> BankId {
         let timeout_us = self.compute_base_timeout_us();
@@ -27,12 +31,19 @@ impl<S: Store> Replica<S> {
         let Ok((statement, signature)) = self.epoch.signer.sign_timeout() else { return };
         let (mut recipients, mut delay_us) =
             (self.epoch.other_voters.clone(), 2 * self.compute_resend_interval_us());
-        if self.overlay.has_trees() && self.view.next_timeout_us.is_none() {
+        if self.has_timeout_collector() && self.view.next_timeout_us.is_none() {
             let collector = self.find_timeout_collector(self.view.number);
             recipients.retain(|bank| *bank == collector);
             delay_us = self.compute_base_timeout_us();
         }
         self.view.next_timeout_us = Some(now_us + delay_us);
+        // A voter of another block answers this vote, which exposes a leader that split the voters.
+        if let Some(vote) = self.view.unpublished_vote.take()
+            && vote.statement.get_rank() > self.chain.root.get_rank()
+        {
+            let others = recipients.iter().copied().filter(|bank| *bank != self.view.leader);
+            self.send_message(others.collect(), Message::Vote(Box::new(vote)));
+        }
         let timeout = Timeout { statement, signature };
         self.send_message(recipients, Message::Timeout(timeout));
         self.handle_timeout(self.config.bank, &timeout);
@@ -66,7 +77,7 @@ impl<S: Store> Replica<S> {
                     self.send_complaint();
                 }
                 let will_propose = self.is_leader() && self.can_lead() && !self.is_view_abandoned();
-                if self.overlay.has_trees()
+                if self.has_timeout_collector()
                     && !will_propose
                     && self.find_timeout_collector(certificate.view) == self.config.bank
                 {

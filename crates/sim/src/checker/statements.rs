@@ -114,6 +114,8 @@ impl Checker {
         match message {
             Message::Proposal(proposal) => _ = self.record_proposal(proposal),
             Message::Cut(cut) => _ = self.record_proposal(&cut.proposal),
+            Message::StagedProposal(staged) => _ = self.record_proposal(&staged.proposal),
+            Message::Relay(relay) => self.observe_blocks(&relay.message.to_message()),
             Message::SyncResponse(response) => {
                 response.proposals.iter().for_each(|proposal| _ = self.record_proposal(proposal));
             }
@@ -136,7 +138,9 @@ impl Checker {
             | Message::RecoveryRequest { .. }
             | Message::EntryRequest(_)
             | Message::Fragment(_)
+            | Message::Site(_)
             | Message::Overlay(_)
+            | Message::Staging(_)
             | Message::Status(_)
             | Message::LaneData(_)
             | Message::LaneReference(_)
@@ -192,6 +196,10 @@ impl Checker {
             Message::Cut(cut) => {
                 return self.observe_proposal(bank_index, &cut.proposal).map(Some);
             }
+            Message::StagedProposal(staged) => {
+                return self.observe_proposal(bank_index, &staged.proposal).map(Some);
+            }
+            Message::Relay(relay) => return self.observe_message(bank_index, &relay.message.to_message()),
             Message::Vote(vote) => {
                 return self
                     .observe_vote(bank_index, &vote.to_statement(self.get_membership().get_chain_id()));
@@ -267,7 +275,9 @@ impl Checker {
             | Message::RecoveryRequest { .. }
             | Message::EntryRequest(_)
             | Message::Fragment(_)
+            | Message::Site(_)
             | Message::Overlay(_)
+            | Message::Staging(_)
             | Message::Status(_)
             | Message::LaneData(_)
             | Message::LaneReference(_)
@@ -308,7 +318,7 @@ impl Checker {
         if membership.find_index(crate::get_bank(bank_index))
             != Some(self.leader_schedules[header.epoch as usize].find_leader(header.view))
         {
-            // A parent passes on the leader's statement.
+            // A relay passes on the leader's statement.
             return Ok(Trigger::Proposal);
         }
         self.observe_own_statement(

@@ -6,7 +6,7 @@ use meridel_adversary::{
     Behavior,
     strategy::{Coalition, Strategy, build_strategy_interceptor},
 };
-use meridel_replica::Settings;
+use meridel_replica::{Settings, VoteRouting};
 use meridel_types::{RULES_VERSION, SignatureScheme, compute_default_fault_bound};
 use rand::{RngExt, seq::SliceRandom};
 
@@ -72,17 +72,15 @@ fn draw_settings(random: &mut Random, is_large: bool) -> Settings {
     if random.random_bool(0.15) {
         return defaults;
     }
-    let min_view_timeout_ms = choose(random, &[20, 50, defaults.min_view_timeout_ms]);
-    let leader_term_ms = choose(random, &[100, 500, defaults.leader_term_ms, defaults.leader_term_ms]);
-    let ping_interval_ms = choose(random, &[20, defaults.ping_interval_ms, defaults.ping_interval_ms]);
-    let has_few_hubs = choose(random, &[false, true, true, false][..if is_large { 3 } else { 4 }]);
+    let routings = [None, Some(VoteRouting::Collector), Some(VoteRouting::Relays), Some(VoteRouting::All)];
     Settings {
-        min_view_timeout_ms,
-        leader_term_ms,
-        ping_interval_ms,
+        min_view_timeout_ms: choose(random, &[20, 50, defaults.min_view_timeout_ms]),
+        leader_term_ms: choose(random, &[100, 500, defaults.leader_term_ms, defaults.leader_term_ms]),
+        ping_interval_ms: choose(random, &[20, defaults.ping_interval_ms, defaults.ping_interval_ms]),
+        vote_routing: choose(random, &routings[..if is_large { 3 } else { 4 }]),
         window: choose(random, &[None, None, Some(1), Some(2), Some(8)]),
         block_interval_us: choose(random, &[None, None, Some(0), Some(5_000)]),
-        hub_count: Some(choose(random, &[4, 4, 4, 3, 3, 6])).filter(|_| has_few_hubs),
+        relay_count: choose(random, &[None, None, None, Some(1), Some(2), Some(3)]),
         target_block_bytes: choose(random, &[1, 600, 2_000, defaults.target_block_bytes]),
         snapshot_distance: choose(random, &[1, 1, 4, 100, defaults.snapshot_distance]),
         ..defaults
@@ -123,7 +121,7 @@ pub fn draw_config(random: &mut Random, options: &ScheduleOptions) -> ClusterCon
         spare_count: count_correct_spares(fault_bound) + hostile_count,
         settings: match (draw_settings(random, voter_count > 31), options.hub_count) {
             (settings, None) => settings,
-            (settings, hub_count) => Settings { hub_count, ..settings },
+            (settings, hub_count) => Settings { hub_count, vote_routing: None, ..settings },
         },
         capacity: draw_capacity(random, voter_count),
         rules_version: if random.random_bool(0.1) { 1 } else { RULES_VERSION },

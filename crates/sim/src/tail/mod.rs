@@ -62,8 +62,11 @@ impl TailOptions {
         (config.max_latency_us, config.max_sync_latency_us) =
             (self.delay_ms * MILLISECOND_US, self.max_sync_us);
         config.spare_count = usize::from(self.fault == TailFault::Epoch);
-        config.settings =
-            Settings { hub_count: self.settings.hub_count.or(self.load.hub_count), ..self.settings.clone() };
+        config.settings = Settings {
+            vote_routing: self.settings.vote_routing.or(self.load.vote_routing),
+            hub_count: self.settings.hub_count.or(self.load.hub_count),
+            ..self.settings.clone()
+        };
         if self.fault == TailFault::Handover {
             config.settings.leader_term_ms = 1000 * self.warmup_s + 2 * MAX_FAULT_OFFSET_MS;
         }

@@ -47,6 +47,7 @@ impl Timeline {
         let key = match message {
             Message::Cut(cut) => return self.record_proposal(time_us, node, &cut.proposal.header),
             Message::Proposal(proposal) => return self.record_proposal(time_us, node, &proposal.header),
+            Message::Relay(relay) => return self.record_message(time_us, node, &relay.message.to_message()),
             Message::Vote(vote) => {
                 let Some(&index) = self.block_indexes.get(&vote.statement.block_hash) else { return };
                 let ProposedBlock { prepare_votes, commit_votes, .. } = &mut self.blocks[index];

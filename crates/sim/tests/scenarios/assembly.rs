@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meridel_ledger::{BatchRecords, Execution, Ledger};
-use meridel_replica::Message;
+use meridel_replica::{Message, VoteRouting};
 use meridel_sim::{Cluster, MILLISECOND_US, MessageGroup, RuleAction, SECOND_US};
 use meridel_types::{Batch, DAY_MS, Date, ErrorCode, HistoryCheck};
 
@@ -104,11 +104,11 @@ fn an_origin_answers_a_skipped_batch_only_when_the_skip_has_committed() -> TestR
 
 #[test]
 fn a_backlog_that_can_no_longer_be_ordered_is_answered_at_once() -> TestResult {
-    for hub_count in [None, Some(2)] {
+    for routing in [VoteRouting::All, VoteRouting::Relays] {
         let mut config = build_config(4, 1);
         config.max_latency_us = 20 * MILLISECOND_US;
         let settings = &mut config.settings;
-        (settings.hub_count, settings.window, settings.target_block_bytes) = (hub_count, Some(1), 1);
+        (settings.vote_routing, settings.window, settings.target_block_bytes) = (Some(routing), Some(1), 1);
         let mut cluster = start_default_cluster(config, &[])?;
         let origin = cluster.list_followers()[0];
         let operations = Vec::from_iter((0..200).map(|index| {
@@ -118,7 +118,7 @@ fn a_backlog_that_can_no_longer_be_ordered_is_answered_at_once() -> TestResult {
         cluster.skip_time(10 * DAY_MS);
         cluster.run_for(2 * SECOND_US)?;
         let is_answered = |operation: &_| cluster.find_response(*operation).is_some();
-        assert!(operations.iter().all(is_answered), "{hub_count:?}: {}", cluster.describe_status(origin));
+        assert!(operations.iter().all(is_answered), "{routing:?}: {}", cluster.describe_status(origin));
         assert_eq!(cluster.find_error_code(operations[199]), Some(ErrorCode::OutsideDateWindow));
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! Batches with a predecessor, which spread over lanes and so reach the leader out of order.
 
-use meridel_replica::Message;
+use meridel_replica::{Message, VoteRouting};
 use meridel_sim::{
     Cluster, ClusterConfig, LoadOptions, MILLISECOND_US, NodeIndex, OperationId, Retry, RuleAction,
     SECOND_US, Violation,
@@ -133,22 +133,20 @@ fn a_chain_that_arrives_in_reverse_through_several_nodes_commits_in_order() -> T
 }
 
 const ORIGIN: NodeIndex = 0;
-/// With two hubs it has no small lane.
-const LEAF: NodeIndex = 4;
 
 /// The origins that learn of no skipped batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum OriginKind {
-    WithTrees,
+    WithoutLanes,
     Excluded,
 }
 
-const ORIGIN_KINDS: [OriginKind; 2] = [OriginKind::WithTrees, OriginKind::Excluded];
+const ORIGIN_KINDS: [OriginKind; 2] = [OriginKind::WithoutLanes, OriginKind::Excluded];
 
 fn start_with_origin(kind: OriginKind) -> Result<Cluster, Violation> {
     let mut config = build_config(5, 1);
-    if kind == OriginKind::WithTrees {
-        config.settings.hub_count = Some(2);
+    if kind == OriginKind::WithoutLanes {
+        config.settings.vote_routing = Some(VoteRouting::Relays);
     }
     let mut cluster = start_default_cluster(config, &[])?;
     if kind == OriginKind::Excluded {
@@ -165,7 +163,7 @@ fn build_sized_link(cluster: &Cluster, index: usize, transfer_count: usize) -> I
 
 #[test]
 fn a_missing_predecessor_and_a_cycle_are_refused_while_their_debtor_pays() -> TestResult {
-    for (kind, origin) in std::iter::zip(ORIGIN_KINDS, [LEAF, ORIGIN]) {
+    for kind in ORIGIN_KINDS {
         let mut cluster = start_with_origin(kind)?;
         let view = cluster.get_status(1).view;
         let cycle = [("x", "y"), ("y", "x")].map(|(batch_id, predecessor)| {
@@ -174,14 +172,14 @@ fn a_missing_predecessor_and_a_cycle_are_refused_while_their_debtor_pays() -> Te
         });
         let orphans = [(1, 1), (3, 1_000)].map(|(index, count)| build_sized_link(&cluster, index, count));
         let operations =
-            Vec::from_iter(cycle.into_iter().chain(orphans).map(|item| cluster.submit_once(origin, item)));
+            Vec::from_iter(cycle.into_iter().chain(orphans).map(|item| cluster.submit_once(ORIGIN, item)));
         for index in 0..40 {
-            cluster.commit_batch(origin, &format!("steady-{index}"))?;
+            cluster.commit_batch(ORIGIN, &format!("steady-{index}"))?;
             cluster.run_for(20 * MILLISECOND_US)?;
         }
         let codes = Vec::from_iter(operations.iter().map(|id| cluster.find_error_code(*id)));
         assert_eq!(codes, [Some(ErrorCode::PredecessorMissing); 4], "{kind:?}");
-        assert_eq!((cluster.get_status(1).view, cluster.get_status(origin).mempool_count), (view, 0));
+        assert_eq!((cluster.get_status(1).view, cluster.get_status(ORIGIN).mempool_count), (view, 0));
     }
     Ok(())
 }
@@ -189,18 +187,18 @@ fn a_missing_predecessor_and_a_cycle_are_refused_while_their_debtor_pays() -> Te
 #[test]
 fn a_reordered_chain_of_both_sizes_is_handed_off_once() -> TestResult {
     const CHAIN_LENGTH: usize = 600;
-    for (kind, origin) in std::iter::zip(ORIGIN_KINDS, [LEAF, ORIGIN]) {
+    for kind in ORIGIN_KINDS {
         let mut cluster = start_with_origin(kind)?;
         let mut operations = vec![0; CHAIN_LENGTH];
         // Each eight links arrive in reverse.
         for index in (0..CHAIN_LENGTH).map(|index| index ^ 7) {
             let item = build_sized_link(&cluster, index, if index % 100 == 50 { 1_000 } else { 10 });
-            operations[index] = cluster.submit_once(origin, item);
+            operations[index] = cluster.submit_once(ORIGIN, item);
             cluster.run_for(MILLISECOND_US)?;
         }
         cluster.wait_for_receipts(&operations, SECOND_US)?;
         assert_order(&cluster, &operations);
-        assert_eq!(cluster.get_counter(origin, "late_placements"), 0, "{kind:?}");
+        assert_eq!(cluster.get_counter(ORIGIN, "late_placements"), 0, "{kind:?}");
         assert_eq!(cluster.get_counter(1, "skipped_batches"), 0, "{kind:?}");
     }
     Ok(())
@@ -208,9 +206,9 @@ fn a_reordered_chain_of_both_sizes_is_handed_off_once() -> TestResult {
 
 #[test]
 fn a_steady_chain_recovers_from_a_lost_handoff() -> TestResult {
-    for (kind, origin) in std::iter::zip(ORIGIN_KINDS, [LEAF, ORIGIN]) {
+    for kind in ORIGIN_KINDS {
         let mut cluster = start_with_origin(kind)?;
-        let origin = if cluster.get_leader() == origin { 1 } else { origin };
+        let origin = if cluster.get_leader() == ORIGIN { 1 } else { ORIGIN };
         let mut operations = Vec::new();
         for index in 0..600 {
             let rule = (index == 20).then(|| {
@@ -249,8 +247,8 @@ fn a_chained_backlog_crosses_slow_links_about_once() -> TestResult {
 
 #[test]
 fn successors_that_fill_the_outbox_block_neither_a_retry_nor_their_predecessor() -> TestResult {
-    let mut cluster = start_with_origin(OriginKind::WithTrees)?;
-    let settled = cluster.sign_batch(cluster.build_batch(ORIGIN, "settled", 1));
+    let mut cluster = start_with_origin(OriginKind::WithoutLanes)?;
+    let settled = cluster.sign_batch(cluster.build_batch(0, "settled", 1));
     cluster.submit_item(1, settled.clone());
     cluster.settle()?;
     let links = Vec::from_iter((0..200).map(|index| build_sized_link(&cluster, index, 300)));
@@ -263,9 +261,9 @@ fn successors_that_fill_the_outbox_block_neither_a_retry_nor_their_predecessor()
 }
 
 #[test]
-fn a_chain_of_large_batches_with_trees_outlasts_a_paused_leader() -> TestResult {
+fn staged_successors_do_not_hide_a_predecessor_that_is_staged_after_them() -> TestResult {
     for head_count in [1, 2] {
-        let mut cluster = start_with_origin(OriginKind::WithTrees)?;
+        let mut cluster = start_with_origin(OriginKind::WithoutLanes)?;
         cluster.run_for(5 * SECOND_US)?;
         let (leader, origin) = (cluster.get_leader(), (cluster.get_leader() + 3) % 5);
         // The burst grows the handoff window, so that the whole chain leaves at once.
@@ -287,8 +285,8 @@ fn a_chain_of_large_batches_with_trees_outlasts_a_paused_leader() -> TestResult 
 
 #[test]
 fn an_expired_chain_commits_together_and_its_orphan_is_refused() -> TestResult {
-    let [with_trees, excluded] = ORIGIN_KINDS.map(start_with_origin);
-    for mut cluster in [start_cluster(4, 1)?, with_trees?, excluded?] {
+    let [without_lanes, excluded] = ORIGIN_KINDS.map(start_with_origin);
+    for mut cluster in [start_cluster(4, 1)?, without_lanes?, excluded?] {
         let mut submit_expired_link = |index| {
             let Item::Batch(link) = build_link(&cluster, index, true) else { unreachable!() };
             cluster.submit_once(ORIGIN, cluster.sign_batch(Batch { expires_at_ms: 0, ..(*link).clone() }))
@@ -316,7 +314,7 @@ fn build_numbered_link(cluster: &Cluster, index: usize, first_index: usize, base
 #[test]
 fn a_stale_copy_of_a_chain_does_not_slow_the_valid_one() -> TestResult {
     const BASE_NUMBERS: [u64; 2] = [1_000, 5_000];
-    for kind in [None, Some(OriginKind::WithTrees), Some(OriginKind::Excluded)] {
+    for kind in [None, Some(OriginKind::WithoutLanes), Some(OriginKind::Excluded)] {
         let measure_drain_us = |base_numbers: &[u64], valid_number| -> Result<u64, Violation> {
             let mut cluster = kind.map_or_else(|| start_cluster(4, 1), start_with_origin)?;
             let mut operations = Vec::new();

@@ -83,7 +83,7 @@ fn start_with_sources(sources: &[NodeIndex], edit: fn(&mut Message)) -> Result<C
 fn sources_that_ignore_or_falsify_pulls_only_delay_a_block() -> TestResult {
     let ignore_pull: fn(&mut Message) = |message| {
         if matches!(message, Message::PullResponse(_) | Message::Proposal(_)) {
-            *message = Message::Forward { work: Vec::new(), is_overdue: true };
+            *message = Message::Site(None);
         }
     };
     let omit_batches: fn(&mut Message) = |message| {

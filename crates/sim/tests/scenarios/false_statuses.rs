@@ -71,7 +71,7 @@ fn false_queues_and_clocks_slow_nobody() -> TestResult {
 fn withheld_statuses_slow_nobody() -> TestResult {
     check_lie(|message, _| {
         if matches!(message, Message::Status(_) | Message::Acknowledgments(_)) {
-            *message = Message::Forward { work: Vec::new(), is_overdue: true };
+            *message = Message::Site(None);
         }
     })
 }

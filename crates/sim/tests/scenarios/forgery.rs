@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use meridel_replica::{Cut, LaneData, Message, Proposal, SizeClass};
+use meridel_replica::{Cut, LaneData, Message, Proposal, Relayed, SizeClass};
 use meridel_sim::{
     Cluster, ClusterConfig, MILLISECOND_US, NodeIndex, RuleAction, RuleId, Violation, get_secrets,
 };
@@ -114,7 +114,10 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
     match message {
         Message::Proposal(proposal) => Some(proposal),
         Message::Cut(cut) => Some(&cut.proposal),
-        Message::ChildCut(child_cut) => Some(&child_cut.cut.proposal),
+        Message::Relay(relay) => match &relay.message {
+            Relayed::Proposal(proposal) => Some(proposal),
+            Relayed::Certificate(_) | Relayed::StagedProposal(_) => None,
+        },
         _ => None,
     }
 }

@@ -202,7 +202,12 @@ fn a_liar_cannot_make_the_clock_of_another_voter_wrong() -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
     (1..3).for_each(|node| cluster.crash_node(node));
     for clock_ms in [0, u64::MAX] {
-        let message = Message::HealthReport { state: MemberState::Voting, is_full: true, clock_ms };
+        let message = Message::HealthReport {
+            state: MemberState::Voting,
+            is_full: true,
+            prefers_lanes: true,
+            clock_ms,
+        };
         cluster.run_for(SECOND_US)?;
         cluster.inject_message(Envelope { sender: 3, recipient: 0, message });
         cluster.run_for(SECOND_US)?;

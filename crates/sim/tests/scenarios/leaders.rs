@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridel_replica::{LaneData, Message, SizeClass, Work};
+use meridel_replica::{LaneData, Message, Relay, Relayed, SizeClass, VoteRouting, Work};
 use meridel_sim::{
     Capacity, Cluster, ClusterConfig, Envelope, LoadOptions, MILLISECOND_US, MessageGroup, NodeIndex, Retry,
-    RuleAction, SECOND_US, Violation,
+    RuleAction, SECOND_US, Violation, get_bank,
 };
 use meridel_types::{Header, Payload, api::Request};
 
@@ -104,19 +104,19 @@ fn a_slow_leader_that_fills_the_links_with_its_own_batches_is_replaced() -> Test
 }
 
 #[test]
-fn a_leader_that_gives_one_leaf_another_block_is_excluded() -> TestResult {
-    check_conflicting_block(Some(3))
+fn a_leader_that_gives_one_voter_other_blocks_and_collects_the_votes_is_excluded() -> TestResult {
+    check_conflicting_block(VoteRouting::Collector)
 }
 
 #[test]
 fn a_leader_that_gives_one_voter_another_block_than_its_cut_is_excluded() -> TestResult {
-    check_conflicting_block(None)
+    check_conflicting_block(VoteRouting::All)
 }
 
-fn check_conflicting_block(hub_count: Option<usize>) -> TestResult {
+fn check_conflicting_block(vote_routing: VoteRouting) -> TestResult {
     const VICTIM: NodeIndex = 5;
     let mut config = ClusterConfig::new(7, 1);
-    config.settings.hub_count = hub_count;
+    (config.settings.vote_routing, config.settings.relay_count) = (Some(vote_routing), Some(0));
     let mut cluster = Cluster::new(config, 1);
     let chain_id = cluster.chain_id;
     cluster.declare_faulty(LEADER);
@@ -143,27 +143,38 @@ fn check_conflicting_block(hub_count: Option<usize>) -> TestResult {
     Ok(())
 }
 
-/// Every follower gets each block from the leader, and the hubs pass it on to their children too.
+/// Every follower gets each block from the leader, and is told to relay it to the others too.
 #[test]
 fn a_leader_cannot_have_correct_voters_throttled_for_the_copies_that_it_orders() -> TestResult {
     let mut config = ClusterConfig { capacity: Capacity::new(Some(1_000)), ..ClusterConfig::new(4, 1) };
-    config.settings.hub_count = Some(3);
+    config.settings.vote_routing = Some(VoteRouting::Relays);
     let mut cluster = start_default_cluster(config, &[LEADER])?;
     let (followers, mut next) = (cluster.list_followers(), intercept_proposal(&mut cluster)?);
     cluster.isolate_nodes(&[LEADER]);
-    let copy_count = cluster.count_messages(|envelope| matches!(envelope.message, Message::Proposal(_)));
     for _ in 0..8 {
         let proposal = pad_proposal(next.clone(), VALID_MARKER_COUNT, LEADER, cluster.chain_id);
-        cluster.inject_copies(LEADER, &followers, &Message::Proposal(Arc::clone(&proposal)));
+        for &recipient in &followers {
+            let recipients = followers.iter().filter(|&&node| node != recipient).map(|&node| get_bank(node));
+            let relay =
+                Relay { message: Relayed::Proposal(Arc::clone(&proposal)), recipients: recipients.collect() };
+            cluster.inject_message(Envelope {
+                sender: LEADER,
+                recipient,
+                message: Message::Relay(relay.into()),
+            });
+        }
         let (height, parent_hash) = (proposal.header.height + 1, proposal.header.compute_hash());
         (next.header, next.payload) = (Header { height, parent_hash, ..proposal.header }, Payload::default());
     }
     cluster.wait_until("the leader is replaced", |cluster| cluster.get_leader() != LEADER)?;
-    assert!(copy_count.get() >= 8);
+    assert!(cluster.get_status(0).counters["relayed_blocks"] >= 8);
 
+    // The next leader must read what the others forward.
     cluster.run_for(SECOND_US)?;
-    assert_eq!(cluster.sum_counter("throttled_peers"), 0);
-    followers.iter().try_for_each(|&node| cluster.commit_batch(node, "batch").map(drop))
+    followers.iter().for_each(|&node| _ = cluster.submit_batch(node, "batch"));
+    cluster.run_for(50 * MILLISECOND_US)?;
+    assert_eq!(cluster.get_ledger_size(), followers.len());
+    Ok(())
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridel_adversary::Behavior;
 use meridel_ledger::{BatchRecords, Execution, Ledger};
-use meridel_replica::{Cut, Message, Proposal};
+use meridel_replica::{Cut, Message, Proposal, VoteRouting};
 use meridel_sim::{
     Cluster, Envelope, LinkFaults, MILLISECOND_US, Mark, MessageGroup, NodeIndex, Retry, RuleAction,
     SECOND_US, Trigger, Violation, get_bank,
@@ -112,14 +112,14 @@ fn check_forged_batch(build_message: fn(Proposal) -> Message) -> TestResult {
 }
 
 #[test]
-fn blocks_reach_a_quorum_past_hubs_that_drop_them() -> TestResult {
+fn blocks_reach_a_quorum_past_relays_that_drop_them() -> TestResult {
     let mut config = meridel_sim::ClusterConfig::new(13, 4);
-    config.settings.hub_count = Some(4);
+    (config.settings.vote_routing, config.settings.relay_count) = (Some(VoteRouting::Relays), Some(2));
     let mut cluster = Cluster::new(config, 1);
     [0, 1, 7, 8].into_iter().for_each(|node| cluster.set_behavior(node, Behavior::RelayDropper));
     cluster.start_and_settle()?;
     (0..10).try_for_each(|index| cluster.commit_batch(12, &format!("b{index}")).map(drop))?;
-    assert!(cluster.get_status(cluster.get_leader()).counters.contains_key("tree_repairs"));
+    assert!(cluster.get_status(cluster.get_leader()).counters.contains_key("failed_relays"));
     Ok(())
 }
 
@@ -246,5 +246,31 @@ fn a_node_that_missed_many_epochs_catches_up_past_a_lying_server() -> TestResult
     cluster.settle()?;
     cluster.crash_node(1);
     assert!(cluster.commit_batch(4, "after")?.certificate.votes.signers.contains(4));
+    Ok(())
+}
+
+#[test]
+fn a_leader_relays_nothing_through_a_peer_that_it_ignores() -> TestResult {
+    let mut config = meridel_sim::ClusterConfig::new(7, 2);
+    (config.settings.vote_routing, config.settings.relay_count) = (Some(VoteRouting::Relays), Some(1));
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    let (leader, relay) = (cluster.get_leader(), cluster.list_followers()[0]);
+    cluster.declare_faulty(relay);
+    let timeout_certificate = meridel_types::TimeoutCertificate {
+        epoch: 0,
+        view: cluster.get_status(leader).view,
+        groups: Vec::new(),
+    };
+    cluster.inject_copies(relay, &[leader], &Message::TimeoutCertificate(timeout_certificate.into()));
+    cluster.wait_until("the leader ignores the relay", |cluster| {
+        cluster.get_counter(leader, "peers_muted") > 0
+    })?;
+    let relayed_count = cluster.count_messages(move |envelope| {
+        envelope.recipient == relay && matches!(envelope.message, Message::Relay(_))
+    });
+    cluster.commit_batch(leader, "batch")?;
+    assert!(cluster.sum_counter("relayed_blocks") > 0);
+    assert_eq!(relayed_count.get(), 0);
     Ok(())
 }

@@ -1,22 +1,22 @@
 //! Proposals that reach too few voters to commit, or to end their view.
 
-use meridel_replica::Message;
+use meridel_replica::{Message, VoteRouting};
 use meridel_sim::{ClusterConfig, MILLISECOND_US, Retry, RuleAction, SECOND_US};
 
 use crate::{forgery::*, support::*};
 
-const HUB_COUNTS: [Option<usize>; 3] = [None, Some(2), Some(3)];
+const ROUTINGS: [VoteRouting; 3] = [VoteRouting::All, VoteRouting::Relays, VoteRouting::Collector];
 
-fn build_hub_config(hub_count: Option<usize>) -> ClusterConfig {
+fn build_routed_config(routing: VoteRouting) -> ClusterConfig {
     let mut config = ClusterConfig::new(4, 1);
-    config.settings.hub_count = hub_count;
+    config.settings.vote_routing = Some(routing);
     config
 }
 
 #[test]
 fn a_read_is_answered_although_an_outage_loses_its_proposal() -> TestResult {
-    for hub_count in HUB_COUNTS {
-        let mut cluster = start_default_cluster(build_hub_config(hub_count), &[])?;
+    for routing in ROUTINGS {
+        let mut cluster = start_default_cluster(build_routed_config(routing), &[])?;
         cluster.run_for(SECOND_US)?;
         let leader = cluster.get_leader();
         // Complaints from the outage would end the view, unless the leader's links return first.
@@ -29,15 +29,15 @@ fn a_read_is_answered_although_an_outage_loses_its_proposal() -> TestResult {
         cluster.run_for(400 * MILLISECOND_US)?;
         cluster.remove_rule(rule);
         cluster.run_for(2 * SECOND_US)?;
-        assert!(cluster.find_response(read).is_some(), "the read has no response with {hub_count:?} hubs");
+        assert!(cluster.find_response(read).is_some(), "the read has no response with {routing:?}");
     }
     Ok(())
 }
 
 #[test]
 fn a_leader_cannot_stop_a_read_by_proposing_it_to_its_origin_alone() -> TestResult {
-    for hub_count in HUB_COUNTS {
-        let mut cluster = start_default_cluster(build_hub_config(hub_count), &[])?;
+    for routing in ROUTINGS {
+        let mut cluster = start_default_cluster(build_routed_config(routing), &[])?;
         cluster.run_for(SECOND_US)?;
         let (leader, origin) = (cluster.get_leader(), cluster.list_followers()[0]);
         let view = cluster.get_status(leader).view;
@@ -47,16 +47,13 @@ fn a_leader_cannot_stop_a_read_by_proposing_it_to_its_origin_alone() -> TestResu
                 envelope.sender == leader
                     && matches!(
                         envelope.message,
-                        Message::Complaint { .. }
-                            | Message::Timeout(_)
-                            | Message::Vote(_)
-                            | Message::Aggregate(_)
+                        Message::Complaint { .. } | Message::Timeout(_) | Message::Vote(_)
                     )
             }
         });
         let read = cluster.read_accounts(origin, origin, Retry::SameNode);
         cluster.run_for(3 * SECOND_US)?;
-        assert!(cluster.find_response(read).is_some(), "the read has no response with {hub_count:?} hubs");
+        assert!(cluster.find_response(read).is_some(), "the read has no response with {routing:?}");
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
-//! Nodes with trees that wait for a processor, as many do on one machine.
+//! Nodes without lanes that wait for a processor, as many do on one machine.
 
+use meridel_replica::VoteRouting;
 use meridel_sim::{LoadOptions, MILLISECOND_US, Violation};
 
 use crate::support::*;
@@ -24,7 +25,7 @@ fn measure_commits(scenario: Scenario) -> Result<Vec<usize>, Violation> {
     let Scenario { ping_interval_ms, leader_term_ms, sender_count, crash_seconds } = scenario;
     let options = LoadOptions {
         voter_count: VOTER_COUNT,
-        hub_count: Some(4),
+        vote_routing: Some(VoteRouting::Relays),
         site_count: 1,
         link_mbit_s: None,
         processor_cost_percent: 10,

@@ -1,6 +1,7 @@
-//! Views with trees that end early under load.
+//! Views without lanes that end early under load.
 
-use meridel_sim::{Cluster, LoadOptions, MILLISECOND_US, Violation, get_bank};
+use meridel_replica::VoteRouting;
+use meridel_sim::{Cluster, LoadOptions, MILLISECOND_US, RuleAction, Violation, get_bank};
 use meridel_types::MotionAction;
 
 use crate::support::*;
@@ -9,10 +10,10 @@ const VOTER_COUNT: usize = 13;
 /// One in each millisecond.
 const BATCH_COUNT: usize = 5_000;
 
-fn start_tree_cluster() -> Result<Cluster, Violation> {
+fn start_relayed_cluster() -> Result<Cluster, Violation> {
     let options = LoadOptions {
         voter_count: VOTER_COUNT,
-        hub_count: Some(4),
+        vote_routing: Some(VoteRouting::Relays),
         link_mbit_s: None,
         processor_cost_percent: 10,
         ..LoadOptions::default()
@@ -24,7 +25,7 @@ fn start_tree_cluster() -> Result<Cluster, Violation> {
 
 #[test]
 fn consecutive_epoch_changes_do_not_starve_batches() -> TestResult {
-    let mut cluster = start_tree_cluster()?;
+    let mut cluster = start_relayed_cluster()?;
     let mut motion_count = 0;
     for index in 0..BATCH_COUNT {
         if cluster.get_epoch() == motion_count {
@@ -38,5 +39,21 @@ fn consecutive_epoch_changes_do_not_starve_batches() -> TestResult {
     assert!(motion_count >= 10, "only {motion_count} epochs");
     let committed_count = cluster.list_batch_ids().len();
     assert!(committed_count >= BATCH_COUNT - 150, "{committed_count} of {BATCH_COUNT} batches committed");
+    Ok(())
+}
+
+#[test]
+fn copies_of_ordered_batches_use_up_no_block() -> TestResult {
+    let mut cluster = start_relayed_cluster()?;
+    let (view, nodes) = (cluster.get_status(0).view, Vec::from_iter(0..VOTER_COUNT));
+    cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &nodes);
+    for node in nodes {
+        cluster.submit_load_batch(node, 10);
+    }
+    cluster.wait_until("the next view", |cluster| cluster.get_status(0).view > view)?;
+    let leader = cluster.get_leader();
+    let block_count = cluster.get_counter(leader, "proposed_blocks");
+    cluster.run_for(200 * MILLISECOND_US)?;
+    assert_eq!(cluster.get_counter(leader, "proposed_blocks"), block_count);
     Ok(())
 }

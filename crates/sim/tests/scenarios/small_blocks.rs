@@ -1,5 +1,6 @@
-//! A low `target_block_bytes` with trees.
+//! A low `target_block_bytes` without lanes.
 
+use meridel_replica::VoteRouting;
 use meridel_sim::{Cluster, LoadOptions, MILLISECOND_US, OperationId, PROGRESS_TIMEOUT_US, Violation};
 
 use crate::support::*;
@@ -9,7 +10,7 @@ const VOTER_COUNT: usize = 29;
 fn start_with_small_blocks() -> Result<Cluster, Violation> {
     let options = LoadOptions {
         voter_count: VOTER_COUNT,
-        hub_count: Some(8),
+        vote_routing: Some(VoteRouting::Relays),
         site_count: 1,
         link_mbit_s: Some(10),
         ..LoadOptions::default()

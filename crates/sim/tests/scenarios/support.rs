@@ -3,13 +3,13 @@
 use std::{cell::Cell, rc::Rc};
 
 use meridel_consensus::LeaderSchedule;
-use meridel_replica::Message;
+use meridel_replica::{Message, Settings, VoteRouting};
 use meridel_sim::{
     Cluster, ClusterConfig, Envelope, MILLISECOND_US, MessageGroup, NodeIndex, OperationId, Retry,
     RuleAction, RuleId, Violation, get_bank,
 };
 use meridel_types::{
-    Entry, EntryBody, ErrorCode, Item, MotionAction, RULES_VERSION, Receipt, RuleSet,
+    Entry, EntryBody, ErrorCode, Item, MotionAction, RULES_VERSION, Receipt, RuleSet, VoterIndex,
     api::{NodeStatus, Request, Response},
 };
 
@@ -18,9 +18,10 @@ pub type TestResult = Result<(), Violation>;
 pub const COMMIT_MESSAGES: &[MessageGroup] =
     &[MessageGroup::CommitVote, MessageGroup::CommitCertificate, MessageGroup::Sync];
 
-/// Without trees votes go to every voter, so that a rule can decide which nodes complete a certificate.
+/// Selects lanes, with which votes go to every voter, so that a rule can decide which nodes complete a certificate.
 pub fn build_config(voter_count: usize, fault_bound: u16) -> ClusterConfig {
-    ClusterConfig::new(voter_count, fault_bound)
+    let settings = Settings { vote_routing: Some(VoteRouting::All), ..Settings::default() };
+    ClusterConfig { settings, ..ClusterConfig::new(voter_count, fault_bound) }
 }
 
 /// Returns the leader of `view` in epoch 0.
@@ -40,12 +41,19 @@ pub fn start_cluster(voter_count: usize, fault_bound: u16) -> Result<Cluster, Vi
     Ok(cluster)
 }
 
+fn find_voter_node(cluster: &Cluster, voter: VoterIndex) -> NodeIndex {
+    let bank = cluster.checker.get_membership().get_voter(voter).expect("the index is a voter's").bank;
+    (0..).find(|&index| get_bank(index) == bank).expect("the voter is a simulated bank")
+}
+
 pub trait Script {
     fn start_and_settle(&mut self) -> TestResult;
     /// Waits for all responses, and until every correct node is current and can vote.
     fn settle(&mut self) -> TestResult;
     fn get_status(&self, node: NodeIndex) -> NodeStatus;
     fn get_leader(&self) -> NodeIndex;
+    /// Returns every voter once, in the order in which they next lead. The current leader is the first.
+    fn list_next_leaders(&self) -> Vec<NodeIndex>;
     /// Returns the nodes of genesis that do not lead.
     fn list_followers(&self) -> Vec<NodeIndex>;
     fn get_epoch(&self) -> u64;
@@ -107,6 +115,13 @@ impl Script for Cluster {
         let leader =
             statuses.max_by_key(|status| (status.epoch, status.view)).expect("a node is running").leader;
         (0..).find(|&index| get_bank(index) == leader).expect("the leader is a simulated bank")
+    }
+
+    fn list_next_leaders(&self) -> Vec<NodeIndex> {
+        let statuses = (0..self.config.voter_count).filter_map(|node| self.find_status(node));
+        let (_, view) = statuses.map(|status| (status.epoch, status.view)).max().expect("a node is running");
+        let leaders = self.checker.get_leader_schedule().list_next_leaders(view);
+        leaders.into_iter().map(|voter| find_voter_node(self, voter)).collect()
     }
 
     fn list_followers(&self) -> Vec<NodeIndex> {

@@ -1,7 +1,6 @@
 //! Thirteen voters with four hubs. Node `i` hangs below node `i % 4`.
 
 mod lanes;
-mod large_batches;
 mod repairs;
 
 use std::sync::Arc;
@@ -67,7 +66,7 @@ fn is_misrouted(Envelope { sender, recipient, message }: &Envelope, leader: Node
         Message::ChildCut(_) | Message::Certificate(_) => *sender != recipient % HUB_COUNT,
         Message::Vote(_) => *recipient != sender % HUB_COUNT,
         Message::Handoff { .. } => !is_hub(recipient),
-        Message::PullRequest(_) | Message::SyncRequest(_) | Message::Proposal(_) => true,
+        Message::PullRequest(_) | Message::SyncRequest(_) | Message::Proposal(_) | Message::Relay(_) => true,
         _ => false,
     }
 }

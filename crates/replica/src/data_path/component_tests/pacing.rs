@@ -17,23 +17,24 @@ fn adjust_repeatedly(pacing: &mut Pacing, prepare_us: u64, block_bytes: usize) {
 
 #[test]
 fn the_credit_follows_the_prepare_time_within_its_limits() {
-    let initial_bytes = Pacing::new(QUORUMS).get_credit_bytes();
-    // The prepare time and the size of blocks, and the expected credit.
-    for (prepare_us, block_bytes, expected) in [
-        (30_000, 0, QUORUMS.compute_max_credit_bytes(0)),
-        (70_000, 0, initial_bytes),
-        (150_000, 0, MIN_CREDIT_BYTES),
+    let initial_bytes = [false, true].map(|has_lanes| Pacing::new(QUORUMS, has_lanes).get_credit_bytes());
+    // Whether there are lanes, the prepare time and the size of blocks, and the expected credit.
+    for (has_lanes, prepare_us, block_bytes, expected) in [
+        (true, 30_000, 0, QUORUMS.compute_max_credit_bytes(0)),
+        (true, 70_000, 0, initial_bytes[1]),
+        (true, 150_000, 0, MIN_CREDIT_BYTES),
+        (false, 150_000, 0, initial_bytes[0]),
     ] {
-        let mut pacing = Pacing::new(QUORUMS);
+        let mut pacing = Pacing::new(QUORUMS, has_lanes);
         adjust_repeatedly(&mut pacing, prepare_us, block_bytes);
-        assert_eq!(pacing.get_credit_bytes(), expected, "{prepare_us} {block_bytes}");
+        assert_eq!(pacing.get_credit_bytes(), expected, "{has_lanes} {prepare_us} {block_bytes}");
     }
 }
 
 #[test]
 fn a_block_without_a_certificate_shrinks_the_credit() {
     for (unprepared_us, is_shrunk) in [(60_000, false), (80_000, true)] {
-        let mut pacing = Pacing::new(QUORUMS);
+        let mut pacing = Pacing::new(QUORUMS, true);
         let initial_bytes = pacing.get_credit_bytes();
         pacing.adjust_credit(unprepared_us, &build_timing(0));
         assert_eq!(pacing.get_credit_bytes() < initial_bytes, is_shrunk);
@@ -42,18 +43,22 @@ fn a_block_without_a_certificate_shrinks_the_credit() {
 
 #[test]
 fn a_grant_of_the_leader_does_not_change_the_credit_that_this_node_would_grant() {
-    let mut pacing = Pacing::new(QUORUMS);
+    let mut pacing = Pacing::new(QUORUMS, true);
     let initial_bytes = pacing.get_credit_bytes();
     pacing.record_grant(7);
     assert_eq!((pacing.get_granted_bytes(), pacing.get_credit_bytes()), (7, initial_bytes));
 }
 
 #[test]
-fn an_epoch_keeps_the_credit() {
-    let mut pacing = Pacing::new(QUORUMS);
-    adjust_repeatedly(&mut pacing, 150_000, 0);
-    pacing.enter_epoch(Quorums { voter_count: 5, quorum: 4, ..QUORUMS });
-    assert_eq!(pacing.get_credit_bytes(), MIN_CREDIT_BYTES);
+fn only_a_change_of_the_data_path_resets_the_credit() {
+    for (has_lanes, expected) in
+        [(true, MIN_CREDIT_BYTES), (false, Pacing::new(QUORUMS, false).get_credit_bytes())]
+    {
+        let mut pacing = Pacing::new(QUORUMS, true);
+        adjust_repeatedly(&mut pacing, 150_000, 0);
+        pacing.enter_epoch(Quorums { voter_count: 5, quorum: 4, ..QUORUMS }, has_lanes);
+        assert_eq!(pacing.get_credit_bytes(), expected);
+    }
 }
 
 #[test]
@@ -68,7 +73,7 @@ fn the_interval_exceeds_half_a_round_trip_only_to_match_a_queue() {
         (30_000, 90_000, 80_000, None, 30_000),
         (30_000, 90_000, 0, Some(7_000), 7_000),
     ] {
-        let mut pacing = Pacing::new(QUORUMS);
+        let mut pacing = Pacing::new(QUORUMS, true);
         adjust_repeatedly(&mut pacing, prepare_us, 0);
         let timing = Timing { round_trip_us, inbound_queue_us, ..build_timing(0) };
         let interval_us =
@@ -79,14 +84,22 @@ fn the_interval_exceeds_half_a_round_trip_only_to_match_a_queue() {
 
 #[test]
 fn blocks_overlap_on_a_wide_area_or_if_they_are_large() {
-    // The round trip, the size of blocks, the setting, and the expected depth.
-    for (round_trip_us, block_bytes, window, expected) in
-        [(30_000, 0, None, 12), (1_000, 0, None, 1), (1_000, 1 << 20, None, 3), (30_000, 0, Some(0), 1)]
-    {
-        let mut pacing = Pacing::new(QUORUMS);
+    // Whether there are lanes, the round trip, the size of blocks, the setting, and the expected depth.
+    for (has_lanes, round_trip_us, block_bytes, window, expected) in [
+        (true, 30_000, 0, None, 12),
+        (true, 1_000, 0, None, 1),
+        (true, 1_000, 1 << 20, None, 3),
+        (false, 30_000, 0, None, 1),
+        (true, 30_000, 0, Some(0), 1),
+    ] {
+        let mut pacing = Pacing::new(QUORUMS, has_lanes);
         pacing.record_prepared_block(0, block_bytes, &build_timing(0));
         let (settings, timing) =
             (Settings { window, ..Settings::default() }, Timing { round_trip_us, ..build_timing(0) });
-        assert_eq!(pacing.choose_depth(&settings, &timing), expected, "{round_trip_us} {block_bytes}");
+        assert_eq!(
+            pacing.choose_depth(&settings, &timing),
+            expected,
+            "{has_lanes} {round_trip_us} {block_bytes}"
+        );
     }
 }

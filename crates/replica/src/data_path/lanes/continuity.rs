@@ -65,8 +65,8 @@ impl Continuity {
     }
 
     /// Returns the voters' previous indexes if the lanes continue in `epoch`. Any other start restarts them.
-    pub fn enter_epoch(&mut self, epoch: u64) -> Option<VoterMap> {
-        let is_next = self.epoch + 1 == epoch;
+    pub fn enter_epoch(&mut self, epoch: u64, has_lanes: bool) -> Option<VoterMap> {
+        let is_next = has_lanes && self.epoch + 1 == epoch;
         let voter_map = self.permit.take().filter(|permit| is_next && permit.0 == epoch).map(|(_, map)| map);
         let first_epoch = if voter_map.is_some() { self.first_epoch } else { epoch };
         *self =
@@ -118,14 +118,18 @@ mod tests {
 
     #[test]
     fn lanes_continue_only_into_the_permitted_next_epoch() {
-        // The permitted epoch, the entered one,  and whether those of epoch 4 continue.
-        for (permitted, epoch, expected) in
-            [(Some(5), 5, true), (None, 5, false), (Some(5), 6, false), (Some(6), 6, false)]
-        {
+        // The permitted epoch, the entered one, whether it has lanes, and whether those of epoch 4 continue.
+        for (permitted, epoch, has_lanes, expected) in [
+            (Some(5), 5, true, true),
+            (None, 5, true, false),
+            (Some(5), 5, false, false),
+            (Some(5), 6, true, false),
+            (Some(6), 6, true, false),
+        ] {
             let mut continuity = Continuity::default();
-            continuity.enter_epoch(4);
+            continuity.enter_epoch(4, true);
             continuity.permit = permitted.map(|epoch| (epoch, VoterMap(vec![Some(1)])));
-            assert_eq!(continuity.enter_epoch(epoch).is_some(), expected);
+            assert_eq!(continuity.enter_epoch(epoch, has_lanes).is_some(), expected);
             let id = continuity.translate_lane(LaneId::new(1, SizeClass::Small), 4);
             assert_eq!([continuity.includes_epoch(4), id.is_some()], [expected; 2], "{permitted:?} {epoch}");
             assert!(continuity.includes_epoch(epoch) && !continuity.includes_epoch(3));

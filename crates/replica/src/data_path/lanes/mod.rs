@@ -171,7 +171,7 @@ impl Lanes {
         own_index: Option<usize>,
         seed: Hash,
     ) -> Self {
-        // The verification jobs of earlier lanes may still run.
+        // A change of the data path replaces the lanes within an epoch, while their verification jobs may still run.
         let generation = u32::from_le_bytes(std::array::from_fn(|index| seed.0[20 + index]));
         let mut lanes = Self {
             first_epoch: epoch,

@@ -6,7 +6,6 @@ mod abandoned;
 mod carriers;
 mod chains;
 mod entries;
-mod handoff_window;
 #[cfg(test)]
 mod tests;
 
@@ -18,13 +17,14 @@ pub(crate) use carriers::{NEAR_PENALTY_BYTES, Route};
 use chains::AllowedCarriers;
 pub(crate) use entries::EntryId;
 use entries::{Debtor, Entries, Entry, State};
-use handoff_window::HandoffWindow;
 use meridel_ledger::Wait;
 use meridel_types::{BankId, Error, ErrorCode, Hash, SignedBatch};
 
 use crate::{
     LaneStatus, SizeClass,
-    data_path::{carrier::MIN_SHARE_BYTES, fair_queue::FairQueue, waits::WaitLimits},
+    data_path::{
+        carrier::MIN_SHARE_BYTES, fair_queue::FairQueue, leader_budgets::HandoffWindow, waits::WaitLimits,
+    },
     peers::Backoff,
 };
 
@@ -50,6 +50,8 @@ const MAX_HANDOFF_AGE_US: u64 = 1_000_000;
 const MIN_CONGESTED_HANDOFF_BYTES: u64 = 4 << 10;
 /// While lanes have queues, all origins together may also hand off this many times `load_bytes`: about a second.
 const LOAD_SHARE_COUNT: u64 = 5;
+/// Without lanes, the blocks of small batches that an origin without recent commits may have at the leader.
+const UNPROVEN_BLOCK_COUNT: u64 = 2;
 /// A placement is late once one that is this much younger, beyond the usual latency, has committed.
 const OVERTAKING_MARGIN_US: u64 = 40_000;
 /// Overtaking is no evidence while a backlog is this old: lanes then have queues, and a copy would lengthen them.
@@ -64,6 +66,8 @@ const HANDOFF_BYTES_PER_TIMEOUT: u64 = 1 << 20;
 const MAX_UPLOAD_US_PER_BYTE: u64 = 16;
 const MIN_GROWTH_BYTES: u64 = 16 << 10;
 const MAX_DOUBLING_COUNT: u32 = 4;
+/// Longer than the failure of one leader lasts.
+const TIMEOUTS_PER_HALVING: u64 = 4;
 /// A scan visits every entry that lacks its predecessor.
 const ORPHAN_SCANS_PER_TIMEOUT: u64 = 4;
 /// Ranks an avoided route behind all others.
@@ -104,6 +108,7 @@ pub(crate) struct Outbox {
     postponed: BTreeMap<EntryId, u64>,
     next_release_us: u64,
     abandoned: AbandonedBatches,
+    has_lanes: bool,
     owns_lane: bool,
     fault_bound: usize,
     /// The target of `handoff_window` follows it.
@@ -144,6 +149,7 @@ impl Outbox {
             postponed: BTreeMap::new(),
             next_release_us: u64::MAX,
             abandoned: AbandonedBatches::default(),
+            has_lanes: true,
             owns_lane: false,
             fault_bound: 0,
             clock_us: 0,
@@ -215,7 +221,8 @@ impl Outbox {
     }
 
     fn is_old_repetition(&self, entry: &Entry) -> bool {
-        entry.attempt_count > 0
+        self.has_lanes
+            && entry.attempt_count > 0
             && SizeClass::from_batch(&entry.batch) == SizeClass::Small
             && self.measure_entry_age_us(entry) >= MAX_HANDOFF_AGE_US
     }
@@ -365,14 +372,21 @@ impl Outbox {
             return false;
         };
         let class = SizeClass::from_batch(batch);
-        if let Some(timeout_us) =
-            self.view_timeout_us.filter(|_| class == SizeClass::Small && *carrier != self.own_bank)
-        {
-            let open_bytes = self.carriers.sum_foreign_bytes(self.own_bank, SizeClass::Small);
+        if let Some(timeout_us) = self.view_timeout_us.filter(|timeout_us| match class {
+            SizeClass::Small => *carrier != self.own_bank || !self.has_lanes,
+            // The window limits these too. A long latency may be their download, and shows no queue.
+            SizeClass::Large => !self.has_lanes && now_us - placed_us < TIMEOUT_COUNT * timeout_us,
+        }) {
+            let open_bytes = if self.has_lanes {
+                self.carriers.sum_foreign_bytes(self.own_bank, SizeClass::Small)
+            } else {
+                self.carriers.get_open_bytes(*carrier, class)
+            };
             let batch_bytes = batch.get_encoded_length() as u64;
             self.recent_handoffs = (self.count_recent_handoff_bytes(now_us) + batch_bytes, now_us);
+            let proven_bytes = if self.has_lanes { 0 } else { self.compute_proven_bytes(timeout_us, now_us) };
             let latency_us = now_us - placed_us;
-            self.handoff_window.record_commit(batch_bytes, open_bytes, latency_us, timeout_us);
+            self.handoff_window.record_commit(batch_bytes, open_bytes, proven_bytes, latency_us, timeout_us);
         }
         if (*carrier, class) == (self.own_bank, SizeClass::Small) {
             self.own_lane_resolved_us = now_us;
@@ -424,7 +438,7 @@ impl Outbox {
 
     pub fn enter_epoch(&mut self, owns_lane: bool, fault_bound: usize) {
         // An excluded bank hands off all that its lane has carried, and each batch then takes longer.
-        if self.owns_lane && !owns_lane {
+        if self.owns_lane && !owns_lane && self.has_lanes {
             self.handoff_window.raise_to(
                 2 * self
                     .entries
@@ -437,8 +451,8 @@ impl Outbox {
         (self.owns_lane, self.fault_bound) = (owns_lane, fault_bound);
     }
 
-    pub fn set_view_timeout_us(&mut self, timeout_us: u64) {
-        self.view_timeout_us = Some(timeout_us);
+    pub fn set_conditions(&mut self, has_lanes: bool, view_timeout_us: u64) {
+        (self.has_lanes, self.view_timeout_us) = (has_lanes, Some(view_timeout_us));
     }
 
     pub fn set_load_bytes(&mut self, byte_count: u64) {
@@ -462,12 +476,49 @@ impl Outbox {
         self.carriers.build_route(carrier, class, lane_bytes, is_near, now_us)
     }
 
+    /// Returns the only route of an epoch without lanes. The window is sized for blocks that grow. If `block_bytes`
+    /// keeps them small, it would hold a minute of this node's share under overload, none of which can be refused.
+    pub fn build_leader_route(
+        &mut self,
+        leader: BankId,
+        class: SizeClass,
+        block_bytes: u64,
+        now_us: u64,
+    ) -> Route {
+        let mut limit_bytes = self.handoff_window.get_byte_count();
+        if class == SizeClass::Small {
+            let unproven_bytes = UNPROVEN_BLOCK_COUNT * block_bytes.clamp(1, limit_bytes);
+            limit_bytes = limit_bytes.min(unproven_bytes + self.count_recent_handoff_bytes(now_us));
+        }
+        let grant_bytes = limit_bytes.saturating_sub(self.carriers.get_open_bytes(leader, class));
+        Route { carrier: leader, cost_bytes: 0, grant_bytes }
+    }
+
+    /// Repeats all placements for the next leader of an epoch without lanes.
+    pub fn change_leader(&mut self, member_count: usize, timeout_us: u64, now_us: u64) {
+        let oldest =
+            self.classes[0].placements.iter().find(|placement| self.find_placed(placement).is_some());
+        let since_us =
+            oldest.map(|(placed_us, _)| *placed_us).into_iter().chain(self.find_unserved_since_us()).min();
+        if let Some(since_us) = since_us.filter(|since_us| now_us >= since_us + timeout_us) {
+            // The rate before the stall. It fades while the stall lasts, in case the links have become slower.
+            let proven_bytes = self.compute_proven_bytes(timeout_us, since_us.max(self.recent_handoffs.1))
+                >> ((now_us - since_us) / (TIMEOUTS_PER_HALVING * timeout_us).max(1)).min(63);
+            self.handoff_window.record_stall(
+                member_count,
+                proven_bytes,
+                now_us < self.last_commit_us + timeout_us,
+            );
+        }
+        self.repeat_placements(|_| true, now_us);
+    }
+
     /// Returns the other carriers that hold an old small batch. Under overload, one that drops its handoffs
     /// has the only free lane, and would get many more before the first is late.
     fn list_slow_carriers(&self) -> BTreeSet<BankId> {
         let placed = self.classes[0].placements.iter().filter_map(|placement| self.find_placed(placement));
         let old = placed.take_while(|(entry, _)| {
-            matches!(entry.state, State::Placed { clock_us, .. } if self.clock_us >= clock_us + MAX_HANDOFF_AGE_US)
+            self.has_lanes && matches!(entry.state, State::Placed { clock_us, .. } if self.clock_us >= clock_us + MAX_HANDOFF_AGE_US)
         });
         old.map(|(_, carrier)| carrier).filter(|carrier| *carrier != self.own_bank).collect()
     }
@@ -489,6 +540,11 @@ impl Outbox {
     fn count_recent_handoff_bytes(&self, now_us: u64) -> u64 {
         let (byte_count, counted_us) = self.recent_handoffs;
         byte_count * (counted_us + MAX_HANDOFF_AGE_US).saturating_sub(now_us) / MAX_HANDOFF_AGE_US
+    }
+
+    /// Returns what commits in 1.5 timeouts at the rate before `time_us`. That is within the handoff window's target.
+    fn compute_proven_bytes(&self, timeout_us: u64, time_us: u64) -> u64 {
+        self.count_recent_handoff_bytes(time_us).saturating_mul(timeout_us * 3 / 2) / MAX_HANDOFF_AGE_US
     }
 
     /// The window shrinks only with commits. By then, the windows of all origins hold many seconds of a slow link.
@@ -680,7 +736,7 @@ impl Outbox {
     }
 
     /// Returns the age of the oldest small placement.
-    fn measure_wait_us(&self, now_us: u64) -> Option<u64> {
+    pub fn measure_wait_us(&self, now_us: u64) -> Option<u64> {
         let (placed_us, _) =
             self.classes[0].placements.iter().find(|placement| self.find_placed(placement).is_some())?;
         Some(now_us - self.timers_started_us.max(*placed_us))
@@ -729,6 +785,7 @@ impl Outbox {
                 let byte_count = entry.batch.get_encoded_length() as u64;
                 // A handoff would share the full uplink, and then fill another.
                 if (carrier, class) == (self.own_bank, SizeClass::Large)
+                    && self.has_lanes
                     && now_us < self.own_large_progress_us + QUEUED_TIMEOUT_US
                     && age_us < byte_count * self.carriers.get_count() as u64 * MAX_UPLOAD_US_PER_BYTE
                 {

@@ -345,11 +345,27 @@ fn only_an_old_batch_is_repeated_in_the_own_lane() {
 }
 
 #[test]
+fn large_batches_restore_the_handoff_window_after_a_stall_without_lanes() {
+    let batches = Vec::from_iter((0..40).map(|id| build_batch(0, &id.to_string(), 500)));
+    let mut outbox = build_outbox(&batches);
+    outbox.enter_epoch(false, QUORUMS.fault_bound);
+    outbox.set_conditions(false, TIMEOUT_US);
+    (0..4).for_each(|_| outbox.handoff_window.record_stall(151, 0, false));
+    let placed_counts = Vec::from_iter((0..6).map(|round| {
+        let route = outbox.build_leader_route(get_bank(1), SizeClass::Large, 1, 0);
+        let placed = outbox.place_batches(SizeClass::Large, vec![route], round * 50_000);
+        outbox.record_commit(placed.iter().map(|(_, batch)| batch), (round + 1) * 50_000);
+        placed.len()
+    }));
+    assert!(placed_counts[0] == 1 && placed_counts[5] >= 3, "{placed_counts:?}");
+}
+
+#[test]
 fn while_most_lanes_are_full_an_origin_hands_off_only_what_has_recently_committed() {
     let batches = Vec::from_iter((0..60).map(|id| build_batch(0, &id.to_string(), 200)));
     for (is_saturated, expected_counts) in [(true, 1..=2), (false, 8..=30)] {
         let mut outbox = build_outbox(&batches);
-        outbox.set_view_timeout_us(TIMEOUT_US);
+        outbox.set_conditions(true, TIMEOUT_US);
         outbox.record_status(get_bank(1), [LaneStatus { is_saturated, ..LaneStatus::default() }; 2], 0, 0);
         let placed_counts = [0, 50_000, 100_000].map(|now_us| {
             let placed = outbox.place_batches(SizeClass::Small, vec![build_route(1, 0, u64::MAX)], now_us);

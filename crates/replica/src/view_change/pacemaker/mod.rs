@@ -23,6 +23,10 @@ const BUSY_INTERVAL_US: u64 = 100_000;
 const BUSY_BLOCK_COUNT: u64 = 10;
 /// Long enough to clear the backlog of the previous view change.
 const MIN_BUSY_TERM_US: u64 = 1_000_000;
+/// Without lanes, the time in which a correct leader commits the work that it has been given.
+const MIN_TERM_TIMEOUT_COUNT: u64 = 4;
+/// A restarted voter waits for the minimum term, and a backoff does not fall while nothing commits, as in a halt.
+const MAX_EXTENDED_TERM_US: u64 = 2_000_000;
 /// A view change takes about four round trips, so a shorter term would leave little time for blocks.
 const MIN_TERM_ROUND_TRIPS: u64 = 16;
 /// A complaint expires after this many resend intervals.
@@ -96,6 +100,8 @@ struct Complaint {
 #[derive(Debug, Default)]
 struct ViewRecord {
     first_entry_us: Option<u64>,
+    /// When a member without a vote first reported overdue work.
+    first_observer_request_us: Option<u64>,
     has_invalid_proposal: bool,
     needs_handover: bool,
     /// When to repeat this node's handover request, once it has been sent.
@@ -151,7 +157,7 @@ impl Pacemaker {
         self.view.awaited_vote.is_some()
     }
 
-    /// Runs for every message of a voter.
+    /// Runs for every message of a voter, with lanes.
     pub fn record_message(&mut self, voter: BankId, now_us: u64) {
         self.silence.record_message(voter, now_us);
     }
@@ -184,9 +190,9 @@ impl Pacemaker {
         self.silence.reset_view();
     }
 
-    /// Runs when this node begins to take part in a view.
-    pub(super) fn start_view(&mut self) {
-        self.timers.start_view();
+    /// Runs when this node begins to take part in the view of `context`.
+    pub(super) fn start_view(&mut self, context: &ViewContext) {
+        self.timers.start_view(context);
     }
 
     /// Views start at 0 again. Backoffs and budgets stay.
@@ -196,16 +202,25 @@ impl Pacemaker {
     }
 
     /// Runs before [`Self::reset_view`], if a view ends within its epoch.
-    pub(super) fn end_view(&mut self, context: &ViewContext) {
+    pub(super) fn end_view(&mut self, context: &ViewContext, has_inline_batches: bool) {
         let outcome = ViewOutcome {
             has_entries: self.view.first_entry_us.is_some(),
             has_invalid_proposal: self.view.has_invalid_proposal,
             has_stalled: self.silence.has_reported_stall(context),
+            has_inline_batches,
         };
         self.timers.end_view(context, outcome);
         self.silence.end_view(context);
         self.previous_view_started_us = context.view_started_us;
         self.handovers.end_view(&self.summarize_view(context), context.now_us);
+    }
+
+    pub(super) fn follows_failed_view(&self) -> bool {
+        self.timers.follows_failed_view()
+    }
+
+    pub(super) fn has_commit_timer_expired(&self) -> bool {
+        self.timers.has_commit_timer_expired()
     }
 
     /// Runs for the first cut of `view`, which is the current one or the one before.
@@ -216,8 +231,12 @@ impl Pacemaker {
     }
 
     /// Runs for each new prepare certificate of the current view.
-    pub(super) fn record_certificate(&mut self, context: &ViewContext) {
+    pub(super) fn record_certificate(&mut self, context: &ViewContext, is_first: bool) {
         self.silence.record_certificate(context);
+        // With relays, the n copies of a view's first block, with its justification, can take most of a timeout.
+        if context.uses_relays && is_first {
+            self.timers.restart_commit_timer(context.now_us);
+        }
     }
 
     /// Runs for a later table of the current view. Returns true if the view's timers start again.
@@ -276,8 +295,17 @@ impl Pacemaker {
         self.handovers.record_request(voter, fence);
     }
 
+    /// Any number of members without a vote may be hostile, so their request only starts the term, as a batch would.
+    pub(super) fn record_observer_request(&mut self, now_us: u64) {
+        self.view.first_observer_request_us.get_or_insert(now_us);
+    }
+
     pub(super) fn record_handover_grant(&mut self, voter: BankId, grant: Grant) {
         self.handovers.record_grant(voter, grant);
+    }
+
+    pub(super) fn needs_handover(&self) -> bool {
+        self.view.needs_handover
     }
 
     /// Returns true if f + 1 voters or the leader want to leave the view, or 2f + 1 report the leader.
@@ -305,7 +333,7 @@ impl Pacemaker {
         last_prepared: PendingVote,
         commit_height: u64,
     ) -> bool {
-        if self.timers.has_expired() {
+        if !context.has_lanes || self.timers.has_expired() {
             return false;
         }
         let vote = *self.view.awaited_vote.get_or_insert(last_prepared);
@@ -375,9 +403,15 @@ impl Pacemaker {
     }
 
     fn summarize_view(&self, context: &ViewContext) -> ViewSummary {
-        let has_work = self.view.first_entry_us.is_some() || context.has_waiting_work;
+        let mut has_work = self.view.first_entry_us.is_some() || context.has_waiting_work;
         let is_busy = self.busy_until_us >= context.now_us + BUSY_BLOCK_COUNT * BUSY_INTERVAL_US;
-        let min_term_us = if is_busy { MIN_BUSY_TERM_US } else { 0 }.max(context.base_timeout_us);
+        let mut min_term_us = if is_busy { MIN_BUSY_TERM_US } else { 0 }.max(context.base_timeout_us);
+        // Without lanes a view's first block is empty, and after a failure the whole backlog is sent again.
+        if !context.has_lanes && (self.view.first_entry_us.is_none() || self.has_recent_failure()) {
+            has_work |= self.is_awaiting_commit();
+            let extended_us = MIN_TERM_TIMEOUT_COUNT * self.timers.compute_view_timeout_us(context);
+            min_term_us = min_term_us.max(MAX_EXTENDED_TERM_US.min(extended_us));
+        }
         ViewSummary {
             number: context.view,
             leader: context.leader,
@@ -414,7 +448,9 @@ impl Pacemaker {
         actions: &mut Vec<ViewAction>,
     ) -> Option<ComplaintCause> {
         let term_us = context.term_us.max(MIN_TERM_ROUND_TRIPS * context.round_trip_us);
-        let leading_us = self.view.first_entry_us.map_or(0, |since_us| context.now_us - since_us);
+        let term_start_us =
+            self.view.first_entry_us.into_iter().chain(self.view.first_observer_request_us).min();
+        let leading_us = term_start_us.map_or(0, |since_us| context.now_us - since_us);
         let is_stalled = self.timers.is_view_stalled(context);
         if context.is_leader() {
             return (!context.can_lead || context.is_slow_leader || leading_us > term_us || is_stalled)

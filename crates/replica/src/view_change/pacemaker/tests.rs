@@ -49,7 +49,7 @@ impl Fixture {
 #[test]
 fn each_cause_leads_to_a_complaint_at_its_time() {
     type Case = (&'static str, fn(&mut Fixture), Option<(u64, ComplaintCause, u64)>);
-    let cases: [Case; 9] = [
+    let cases: [Case; 10] = [
         ("no first block", |_| {}, Some((TIMEOUT_MS, OverdueCommit, 1))),
         ("an idle view", |fixture| fixture.pacemaker.record_commit(&fixture.context, None), None),
         ("a full term", Fixture::commit_entries, Some((30_010 + TIMEOUT_MS, EndOfTerm, 1))),
@@ -65,6 +65,17 @@ fn each_cause_leads_to_a_complaint_at_its_time() {
             Some((0, SuspectedLeader, 3)),
         ),
         ("a node that lags", |fixture| fixture.context.is_following = false, None),
+        (
+            "relays after a certificate",
+            |fixture| {
+                (
+                    fixture.context.uses_relays,
+                    fixture.context.has_timeout_collector,
+                    fixture.context.is_certified,
+                ) = (true, true, true)
+            },
+            Some((TIMEOUT_MS * 3 / 2, OverdueCommit, 1)),
+        ),
         (
             "a leader that cannot lead",
             |fixture| (fixture.context.own_bank, fixture.context.can_lead) = (get_bank(1), false),
@@ -159,13 +170,14 @@ fn a_timeout_waits_for_one_commit_vote_until_its_deadline() {
 fn a_timeout_does_not_wait_without_lanes_or_after_a_timer_has_expired() {
     let vote = PendingVote { height: 1, expected_us: 2 * BASE_TIMEOUT_US };
     let mut fixture = Fixture::new();
+    assert!(!fixture.pacemaker.delay_timeout(&ViewContext { has_lanes: false, ..fixture.context }, vote, 0));
     assert!(fixture.pacemaker.delay_timeout(&fixture.context, vote, 0));
     fixture.find_complaint();
     assert!(!fixture.pacemaker.delay_timeout(&fixture.context, vote, 0));
 }
 
 #[test]
-fn a_fenced_voter_asks_the_leaders_first_only_with_trees() {
+fn a_fenced_voter_asks_the_leaders_first_only_with_relays() {
     for (has_timeout_collector, expected_ms) in [(false, 100), (true, 3 * TIMEOUT_MS)] {
         let mut fixture = Fixture::new();
         fixture.context.has_timeout_collector = has_timeout_collector;

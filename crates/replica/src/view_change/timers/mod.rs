@@ -44,6 +44,7 @@ pub(super) struct ViewOutcome {
     pub has_invalid_proposal: bool,
     /// Reports have ended the view before a timer could.
     pub has_stalled: bool,
+    pub has_inline_batches: bool,
 }
 
 #[derive(Debug, Default)]
@@ -78,13 +79,21 @@ impl ViewTimers {
         self.repair_budget = RateLimit::default();
     }
 
-    /// Runs when this node begins to take part in a view.
-    pub fn start_view(&mut self) {
+    /// Runs when this node begins to take part in the view of `context`.
+    pub fn start_view(&mut self, context: &ViewContext) {
         self.lateness.enter_view();
+        if !context.has_lanes {
+            // The timers restart, so the backlog that ended the last view looks on time for three timeouts.
+            self.lateness.delay_recovery(context.now_us + 4 * context.base_timeout_us);
+        }
     }
 
     pub fn is_awaiting_commit(&self) -> bool {
         self.waiting_since_us.is_some()
+    }
+
+    pub fn has_commit_timer_expired(&self) -> bool {
+        self.has_commit_timer_expired
     }
 
     /// Returns true if either timer has expired in this view.
@@ -92,7 +101,7 @@ impl ViewTimers {
         self.has_commit_timer_expired || self.has_work_timer_expired
     }
 
-    fn follows_failed_view(&self) -> bool {
+    pub fn follows_failed_view(&self) -> bool {
         self.failed_view_count > 0
     }
 
@@ -114,6 +123,10 @@ impl ViewTimers {
     /// Starts the commit timer for a block or a cut of the current view, unless an earlier one has.
     pub fn record_proposal(&mut self, now_us: u64) {
         self.waiting_since_us.get_or_insert(now_us);
+    }
+
+    pub fn restart_commit_timer(&mut self, now_us: u64) {
+        self.waiting_since_us = Some(now_us);
     }
 
     /// Runs when the leader has repaired the trees. Returns true if that has extended the commit timer.
@@ -140,10 +153,14 @@ impl ViewTimers {
         // The first blocks of a view are quick even under overload, so they prove nothing.
         let is_established = context.get_view_age_us() >= 2 * self.compute_view_timeout_us(context);
         if is_established && self.waiting_since_us.is_some_and(is_within_half_timeout) {
-            self.commit_backoff = ViewBackoff::default();
+            match context.has_lanes {
+                true => self.commit_backoff = ViewBackoff::default(),
+                // The time of a block follows its size, so one quick block says little about the next.
+                false => self.commit_backoff.reduce(),
+            }
         }
         // Otherwise a leader could keep many blocks waiting, and commit one in each timeout.
-        let grace_us = self.compute_view_timeout_us(context) / 4;
+        let grace_us = if context.has_lanes { self.compute_view_timeout_us(context) / 4 } else { u64::MAX };
         self.waiting_since_us = oldest_pending_us.map(|since_us| {
             since_us.saturating_add(grace_us).clamp(self.min_waiting_since_us, context.now_us)
         });
@@ -165,15 +182,17 @@ impl ViewTimers {
     /// With trees, a voter below a failed parent sees no block. Its work then says nothing about the leader.
     fn is_repair_possible(&self, context: &ViewContext) -> bool {
         let timeout_us = self.compute_view_timeout_us(context);
-        context.has_timeout_collector
+        context.has_lanes
+            && context.has_timeout_collector
             && context.now_us < context.view_started_us.max(self.min_waiting_since_us) + 2 * timeout_us
     }
 
     /// Runs at a follower.
     pub fn poll_expiry(&mut self, context: &ViewContext) -> Expiry {
         let timeout_us = self.compute_view_timeout_us(context);
-        // With trees the first block gets more time, because a voter below a failed parent learns late of a repair.
-        let has_margin = context.has_timeout_collector && !context.is_certified;
+        // Everything after a view's first block passes through relays, which the leader may have to replace twice.
+        // With trees that holds for the first block, because a voter below a failed parent learns late of a repair.
+        let has_margin = context.has_timeout_collector && context.is_certified == context.uses_relays;
         let limit_us = if has_margin { timeout_us * 3 / 2 } else { timeout_us };
         let (has_overdue_commit, has_overdue_work) = (
             self.has_waited_for(limit_us, context.now_us),
@@ -201,6 +220,7 @@ impl ViewTimers {
     /// There is none on slow links, or after f failures: of f + 1 leaders one is correct.
     fn find_reduced_limit_us(&self, context: &ViewContext) -> Option<u64> {
         let is_reduced = (1..=context.fault_bound.into()).contains(&self.failed_view_count)
+            && context.has_lanes
             // With trees the first block can need a repair.
             && !context.has_timeout_collector
             && is_view_recent(context)
@@ -209,14 +229,22 @@ impl ViewTimers {
         is_reduced.then(|| context.base_timeout_us / 8 + context.block_interval_us + 2 * self.first_cut_us)
     }
 
+    /// Without lanes a wait ends with the commit, so work needs the commit timer's backoff too.
+    fn compute_work_backoff_factor(&self, context: &ViewContext) -> u64 {
+        let commit_factor = if context.has_lanes { 1 } else { self.commit_backoff.get_factor() };
+        self.work_backoff.get_factor().max(commit_factor)
+    }
+
     /// Returns the interval at which inline work is sent to the leader again.
     pub fn compute_forward_interval_us(&self, context: &ViewContext) -> u64 {
-        compute_proposal_limit_us(context)
+        let factor = if context.has_lanes { 1 } else { self.compute_work_backoff_factor(context) };
+        factor * compute_proposal_limit_us(context)
     }
 
     pub fn compute_wait_limits(&self, context: &ViewContext) -> WaitLimits {
         let proposal_us = compute_proposal_limit_us(context);
-        let timeout_us = (proposal_us + context.base_timeout_us / 2) * self.work_backoff.get_factor();
+        let timeout_us =
+            (proposal_us + context.base_timeout_us / 2) * self.compute_work_backoff_factor(context);
         WaitLimits { proposal_us, timeout_us }
     }
 
@@ -227,7 +255,7 @@ impl ViewTimers {
             wait_us: waits.longest_us,
             limit_us: limits.proposal_us,
             tolerance_us: context.base_timeout_us / 2,
-            backoff_factor: self.work_backoff.get_factor(),
+            backoff_factor: self.compute_work_backoff_factor(context),
         };
         if context.is_following
             && let Some(reduced_us) = self.find_reduced_limit_us(context)
@@ -241,11 +269,13 @@ impl ViewTimers {
         if self.lateness.record_review(review, context.now_us) && context.is_root_in_view {
             self.work_backoff.reduce();
         }
-        if context.has_queues {
+        if context.has_lanes && context.has_queues {
             self.queued_until_us = context.now_us + context.base_timeout_us;
         }
         let factor = if context.now_us < self.queued_until_us { QUEUED_HANDOVER_FACTOR } else { 1 };
-        waits.own_us >= limits.proposal_us && self.lateness.get_overdue_us() >= factor * limits.timeout_us / 4
+        // Without lanes, an earlier handover keeps staged batches on slow links from being ordered.
+        let overdue_limit_us = factor * limits.timeout_us / if context.has_lanes { 4 } else { 2 };
+        waits.own_us >= limits.proposal_us && self.lateness.get_overdue_us() >= overdue_limit_us
     }
 
     /// Adjusts the backoffs. A quick view change shows that the leader was slow and the network was not.
@@ -265,14 +295,22 @@ impl ViewTimers {
             return;
         }
         let fault_bound = context.fault_bound.into();
+        // Without lanes the next view gets the whole backlog again, so it must not have less time.
+        let keeps_backoff = !context.has_lanes && (has_failed || outcome.has_inline_batches);
+        // The last recipients of a slow block see its view end long before their own timer does.
+        let is_unproductive = !context.has_lanes && !outcome.has_entries && context.has_pending_block;
         // The first f + 1 complaints end a view, so the voters that were about to complain back off too.
         for (backoff, was_late, fault_bound) in [
-            (&mut self.commit_backoff, self.has_commit_timer_expired, if was_slow { 0 } else { fault_bound }),
+            (
+                &mut self.commit_backoff,
+                self.has_commit_timer_expired || is_unproductive,
+                if was_slow { 0 } else { fault_bound },
+            ),
             (&mut self.work_backoff, was_late, fault_bound),
         ] {
             if was_late {
                 backoff.extend(fault_bound);
-            } else if outcome.has_entries {
+            } else if outcome.has_entries && !keeps_backoff {
                 // A view that is handed over early never lasts long enough to reset the backoff.
                 backoff.reduce();
             }
@@ -286,6 +324,10 @@ fn is_view_recent(context: &ViewContext) -> bool {
 
 /// Returns the time that the leader may take to propose work, without the backoff.
 fn compute_proposal_limit_us(context: &ViewContext) -> u64 {
+    if !context.has_lanes {
+        // Work and blocks pass through relays, and only a commit shows that a batch was ordered.
+        return 2 * context.base_timeout_us;
+    }
     // A leader waits for certificates. It can also delay them, so they count only up to a limit.
     let prepare_us = (2 * context.prepare_us).saturating_sub(2 * context.round_trip_us);
     context.base_timeout_us * 2 / 5 + context.block_interval_us + prepare_us.min(context.base_timeout_us)

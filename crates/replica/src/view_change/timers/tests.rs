@@ -6,7 +6,7 @@ const TICK_US: u64 = 10_000;
 fn start_view(timers: &mut ViewTimers, view: u64, now_us: u64) -> ViewContext {
     let context = build_context(view, now_us);
     timers.reset_view(now_us);
-    timers.start_view();
+    timers.start_view(&context);
     context
 }
 
@@ -99,11 +99,15 @@ fn the_commit_timer_backs_off_until_an_established_view_commits_quickly() {
 #[test]
 fn a_commit_restarts_the_timer_only_within_a_grace_period_of_the_oldest_block() {
     // The oldest uncommitted block at a commit after 200 ms, and the expected expiry.
-    for (oldest_ms, expected_ms) in [(190, 500), (25, 400)] {
+    for (has_lanes, oldest_ms, expected_ms) in [(true, 190, 500), (true, 25, 400), (false, 25, 500)] {
         let mut timers = ViewTimers::default();
-        let mut context = ViewContext { now_us: 200_000, ..start_view(&mut timers, 0, 0) };
+        let mut context = ViewContext { now_us: 200_000, has_lanes, ..start_view(&mut timers, 0, 0) };
         timers.record_commit(&context, Some(1000 * oldest_ms));
-        assert_eq!(run_until_expiry(&mut timers, &mut context, false), expected_ms, " {oldest_ms}");
+        assert_eq!(
+            run_until_expiry(&mut timers, &mut context, false),
+            expected_ms,
+            "{has_lanes} {oldest_ms}"
+        );
     }
 }
 
