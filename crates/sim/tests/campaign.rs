@@ -35,17 +35,12 @@ fn random_schedules_keep_every_promise() {
     }
 }
 
-/// Nothing replaces a failed hub yet, so a schedule may stall. See journal/hubs-and-trees.md.
 #[test]
-fn schedules_with_trees_keep_every_promise_but_progress() {
+fn schedules_with_trees_keep_every_promise() {
     let schedule = ScheduleOptions { voter_count: Some(13), hub_count: Some(4), ..build_options() };
     let options = CampaignOptions { seeds: 0..20, thread_count: 2, max_failure_count: 20, schedule };
     let failures = run_campaign(&options, |_, _| {}).failures;
-    assert!(
-        failures.iter().all(|(_, violation)| violation.check == meridel_sim::Check::Progress),
-        "{failures:?}"
-    );
-    assert!(failures.len() < 10, "{failures:?}");
+    assert!(failures.is_empty(), "{failures:?}");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use meridel_types::{
 };
 
 use crate::{
-    Channel, Fallible, Message, Progress, Replica, Store, Vote,
+    Channel, Fallible, Message, Output, Progress, Replica, Store, Vote,
     ordering::chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
     persistence::log::Record,
     queries::latency::BlockEvent,
@@ -112,7 +112,8 @@ impl<S: Store> Replica<S> {
             }
             // A parent's vote leaves in its aggregate.
             let parent = self.overlay.get_parent().filter(|_| self.overlay.get_children().is_empty());
-            self.send_message(Vec::from_iter(parent), message);
+            // Even without a recipient the driver sees the vote, so the simulator can check when it was signed.
+            self.outputs.push(Output::Send { recipients: Vec::from_iter(parent), message });
             self.collect_leader_vote(&statement);
             return self.handle_vote(self.config.bank, &vote).map(drop);
         }

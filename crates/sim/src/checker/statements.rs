@@ -251,21 +251,8 @@ impl Checker {
                     .try_for_each(|commit| self.observe_certificate(&commit.certificate))?;
                 return Ok(Some(Trigger::SyncResponse));
             }
-            // A hub sends its own vote only in an aggregate, which can leave after its timeout.
-            Message::Aggregate(aggregate) => {
-                let Statement { epoch, kind, block_hash, .. } = aggregate.statement;
-                let own_index = self.find_membership(epoch)?.find_index(crate::get_bank(bank_index));
-                if own_index.is_some_and(|index| aggregate.votes.signers.contains(index)) {
-                    self.record_statement(
-                        bank_index,
-                        epoch,
-                        aggregate.statement.get_rank(),
-                        kind,
-                        block_hash,
-                    )?;
-                }
-            }
-            Message::Complaint { .. }
+            Message::Aggregate(_)
+            | Message::Complaint { .. }
             | Message::HandoverRequest { .. }
             | Message::HandoverGrant { .. }
             | Message::LeaderReport { .. }

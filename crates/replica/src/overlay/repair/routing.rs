@@ -153,7 +153,11 @@ impl<S: Store> Replica<S> {
 
     fn adopt_table(&mut self, signed: &Arc<SignedTable>, table: OverlayTable) {
         self.epoch.tables.record_table(Arc::clone(signed));
-        let previous_parent = self.overlay.get_parent();
+        self.count_event("adopted_tables");
+        let (previous_parent, own_index) = (self.overlay.get_parent(), self.find_voter(self.config.bank));
+        if own_index.is_some_and(|voter| table.is_leaf(voter) && !self.overlay.get_table().is_leaf(voter)) {
+            self.count_event("tree_demotions");
+        }
         if table != *self.overlay.get_table() {
             self.apply_overlay(Overlay::from_table(table, &self.epoch.membership, self.config.bank));
         }
