@@ -266,7 +266,9 @@ impl<S: Store> Replica<S> {
             requests.into_iter().filter(|(source, _)| *source != self.config.bank).collect::<Vec<_>>()
         {
             self.count_event(if request.ranges.is_empty() { "block_pulls" } else { "range_pulls" });
-            self.send_blame(self.overlay.get_parent());
+            // A parent supplies the cut and the small ranges, but the owner of a large one can withhold that.
+            let is_small = request.ranges.iter().all(|range| range.lane.class == crate::SizeClass::Small);
+            self.send_blame(self.overlay.get_parent().filter(|_| is_small));
             self.send_to(source, Message::PullRequest(Box::new(request)));
         }
         deadline_us

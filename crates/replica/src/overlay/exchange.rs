@@ -8,6 +8,8 @@ use crate::{SignedTable, TableVersion, peers::rate_limit::RateLimit};
 
 const TABLE_INTERVAL_US: u64 = 200_000;
 const TABLE_BURST: u64 = 2;
+const RESPONSE_INTERVAL_US: u64 = 100_000;
+const RESPONSE_BURST: u64 = 4;
 /// One failure delays many batches or blocks, and must count once.
 const BLAME_INTERVAL_US: u64 = 200_000;
 
@@ -18,6 +20,7 @@ pub(crate) struct TableExchange {
     table_limits: BTreeMap<BankId, RateLimit>,
     /// The newest block that each voter has been sent on request.
     served_ranks: BTreeMap<BankId, Rank>,
+    response_limits: BTreeMap<BankId, RateLimit>,
     blame_limits: BTreeMap<BankId, RateLimit>,
 }
 
@@ -41,6 +44,15 @@ impl TableExchange {
         let table = self.table.as_ref().filter(|table| version < Some(table.version))?;
         let limit = self.table_limits.entry(peer).or_default();
         limit.try_acquire(now_us, TABLE_INTERVAL_US, TABLE_BURST).then(|| Arc::clone(table))
+    }
+
+    /// Returns false if `voter` asks for blocks more often than repairs can move it.
+    pub fn acquire_response(&mut self, voter: BankId, now_us: u64) -> bool {
+        self.response_limits.entry(voter).or_default().try_acquire(
+            now_us,
+            RESPONSE_INTERVAL_US,
+            RESPONSE_BURST,
+        )
     }
 
     /// Returns false if this node has just blamed `parent`.
@@ -83,6 +95,12 @@ mod tests {
                 "{version:?} at {now_us}"
             );
         }
+    }
+
+    #[test]
+    fn a_flood_of_block_requests_gets_a_burst_of_responses() {
+        let (mut exchange, voter) = (TableExchange::default(), BankId::from_devnet_index(1));
+        assert_eq!((0..1_000).filter(|time_ms| exchange.acquire_response(voter, 1000 * time_ms)).count(), 13);
     }
 
     #[test]

@@ -299,6 +299,9 @@ impl<S: Store> Replica<S> {
             // The table that has moved `sender` may still be on its way.
             return Disposition::Deferred;
         }
+        if !self.epoch.tables.acquire_response(sender, self.now.monotonic_us) {
+            return Disposition::Done;
+        }
         let mut proposals = Vec::from_iter(self.pulls.list_kept_proposals().cloned());
         proposals.sort_by_key(|proposal| proposal.header.get_rank());
         let Some(tip_rank) = proposals.last().map(|proposal| proposal.header.get_rank()) else {

@@ -126,6 +126,23 @@ fn only_the_leader_can_sign_a_table() -> TestResult {
 }
 
 #[test]
+fn false_claims_make_no_child_blame_its_parent() -> TestResult {
+    let mut cluster = build_tree_cluster();
+    let claim_next_epoch = |message: &mut Message| {
+        if let Message::Ping { progress, .. } | Message::Pong { progress, .. } = message {
+            progress.epoch += 1;
+        }
+    };
+    cluster.set_interceptor(12, Box::new(Editor(claim_next_epoch)));
+    cluster.start_and_warm_up()?;
+    let [request_count, blame_count] = ["sync_requests", "tree_blames"].map(|name| cluster.sum_counter(name));
+    cluster.run_for(3 * SECOND_US)?;
+    assert!(cluster.sum_counter("sync_requests") > request_count + 10);
+    assert_eq!(cluster.sum_counter("tree_blames"), blame_count);
+    Ok(())
+}
+
+#[test]
 fn trees_follow_the_measured_sites() -> TestResult {
     // Node `i` is at site `i % 3`, so the first table has most children at another site than their hub.
     let options = LoadOptions { site_count: 3, ..build_options() };
