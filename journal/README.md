@@ -43,6 +43,7 @@ Each file records one design decision: the problem, every option with its number
 - [Owners and carriers that stall or withhold](stalling-owners.md)
 - [Large batches spread along a tree](large-batch-trees.md)
 - [Hubs and trees: one data path for any number of voters](hubs-and-trees.md)
+- [Repairing the trees: swaps, a fallback and a new block](tree-repairs.md)
 - [Lanes with trees: the number of hubs, the block interval, and what leaves lacked](tree-lanes.md)
 - [Measurements](measurements.md)
 
