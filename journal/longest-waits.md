@@ -1,23 +1,43 @@
 # The longest waits, and why some miss their targets
 
 `benchmarks/tail` measures them with 31 voters on real processes, and `crates/sim/run tail` in the simulator. Waits are in ms, and d is the one-way delay.
-The real figures are of one run each, on a machine with a load average of 90 to 140. They include the bank of a failed node.
+The real figures are of three alternating runs on a quiet machine of 32 cores, and include the bank of a failed node. A storm has d = 60, and its figures without a unit are multiples of the fault-free median.
 
-| Case | Target | 0.4.0, real | Now, real | Now, simulated |
+| Case | Target | 0.4.0 | Commit 4535ca9 | Simulated |
 |---|---|---|---|---|
-| Leader killed | 200 | 163 | 155 | 201 if no connection closes |
-| Leader frozen | 250 | 606 | **319** | 202 |
-| Storm with proofs (d = 60): other banks; accused ones, in fault-free medians | 2; 4 | 3,195 ms, or 11 | 1.93; 2.87 | 1.7-1.9; 3.0-3.8 |
-| Storm with mixed flags | 2; 4 | 4,080 ms | **2.23**; 3.68 | |
-| Storm with silent liars | 2; 4 | 3,408 ms | **2.63; 5.28** | 1.87 for the other banks |
-| Planned handover, in longest waits of a usual second | 1.4 | 1.32-1.46 | 1.04, 1.26, **1.47** | 1.32 |
-| Epoch change | 1.4 | 1.63-1.95 | 1.26, 1.28, **1.58** | 1.30 |
+| Leader killed | 200 | 157, 147, 146 | 137, 137, 142 | 201 if no connection closes |
+| Leader frozen | 250 | 444, 430, 557 | **293, 299, 303** | 202 |
+| Storm with proofs: other banks; accused ones | 2; 4 | 2,753-2,867 ms | 1.82, 1.91, **2.16**; 2.76-3.33 | 1.7-1.9; 3.0-3.8 |
+| Storm with mixed flags | 2; 4 | 3,539-4,555 ms | 1.70-1.77; 2.92-3.08 | |
+| Storm with silent liars | 2; 4 | 4,489-5,145 ms | **2.52-2.64; 4.71-6.35** | 1.87 for the other banks |
+| Planned handover, in longest waits of a usual second | 1.4 | 1.46-1.62 | **1.36-1.58**, median 1.47 | 1.32 |
+| Epoch change | 1.4 | 1.84-2.13 | **1.36-1.59**, median 1.40 | 1.30 |
+
+The causes below are from one further run of each case, on a busy machine, and from the simulator.
 
 | Miss | Measured cause | Attempts |
 |---|---|---|
 | Frozen leader | The frozen node's own bank has the highest p99, 262 against 216: its client must first notice the freeze. | [Pings and reports](silent-leaders.md) took the others from about 500 to 202. A timeout at once on the reports saved a delay. |
-| Storms, other banks | In both runs a wave dropped its leader's only block: the next wave met view 1 with 619 and 838 batches in flight, instead of about 400. A lost view costs 3d, for the flag, the complaints and the timeouts, which is 0.65 medians. The simulated waves come just after that block has left. | A [timeout at once on a proof](commit-votes.md#before-a-timeout) lost more blocks than it saved. [Lanes that fit the distance](stalling-owners.md#distant-sites) gained 60 ms. |
+| Storms, other banks | In two runs that missed, a wave dropped its leader's only block: the next wave met view 1 with 619 and 838 batches in flight, instead of about 400. A lost view costs 3d, for the flag, the complaints and the timeouts, which is 0.65 medians. The simulated waves come just after that block has left. | A [timeout at once on a proof](commit-votes.md#before-a-timeout) lost more blocks than it saved. [Lanes that fit the distance](stalling-owners.md#distant-sites) gained 60 ms. |
 | Storm with silent liars, accused banks | Their own node answers their client and commits nothing. | A wider failover window gained 14% in a prototype. [Moving the waiting batches](slow-entry-node.md), with the changes above, took 9.5 to 5.3. |
-| Handover, epoch change | No batch is proposed for 3d. The floor is 115, or 1.2 times a usual second. A usual second's longest wait varied from 110 to 150 on that machine. | [Commit votes that leave at once](commit-votes.md) and [lanes that outlast an epoch](lanes-across-epochs.md) |
+| Handover, epoch change | No batch is proposed for 3d. The floor is 115, and the simulator has 127 to 131. What real processes add to that was not traced. | [Commit votes that leave at once](commit-votes.md) and [lanes that outlast an epoch](lanes-across-epochs.md) |
 
 An accused bank's simulated 3.8 arises if the voter that feeds it blocks is a leader whose proposals are dropped. It then needs a catch-up before it can place its batches again.
+
+## Strategies
+
+All 43 ran for 4 s on one seed, at commit a7d94f1 and at 0.4.0. Only `committed-batch-lanes` had a p99 over 1.2 times higher: 192 against 153, and on two more seeds 176 and 169 against 160 and 203. 14 miss a p99 of 300:
+
+| Strategy | 0.4.0 | Now | Cause |
+|---|---|---|---|
+| `small-batch-flood`, `false-cut-ranges`, `oversized-blocks`, `padded-blocks`, `silent-leaders`, `forged-batch-flood` | 1,152-1,345 | 1,012-1,273 | Seven faulty leaders in a row, which takes a coalition that has read the [order](leader-order.md) |
+| `abandoned-large-blocks`, `padding-leader` | 509, 522 | 484, 418 | The same |
+| `forged-forward-flood` | 891 | 674 | [The victims' first second](stalling-owners.md#a-leader-that-floods-or-omits-an-owner), and their full downlinks |
+| `lanes-to-leader`, `withheld-ranges` | 458, 350 | 358, 356 | [Pulls](stalling-owners.md#withheld-ranges-under-running-load), whoever leads |
+| `handoff-flood`, `small-handoff-flood` | 2,107, 582 | **1,979** with 95% committed in time, 516 | A correct carrier multiplies each valid handoff by n - 1. No new attempt was made. |
+| `small-forward-flood` | 823 | 936 | Not traced |
+
+## The search
+
+1,641 evaluations violated no check: 1,311 with 9 voters, previews and the order of a later rotation, and 330 with 7 voters and forwarded batches of 2,000 transfers.
+The first 907 found [a regression](stalling-owners.md#a-leader-that-floods-or-omits-an-owner). After its fix, the worst finding has a p99 of 725 ms in 2 s, and with large batches 1,295 against a fault-free 210.

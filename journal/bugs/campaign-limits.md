@@ -105,6 +105,7 @@ With the shuffled order alone, seeds 1,000 to 24,999 had one miss (4849), and on
 ## The five failures of the first 100,000 at ab09804
 
 Each has a scenario in `backlogs.rs` that fails without its fix, and `the_plans_of_rare_failures_keep_their_limits` runs the plans.
+With the fixes, none of 60 runs failed for 47009 and for 81524. The other three plans have had only that test's four runs.
 
 | Plan | Failed runs | Cause | Fix |
 |---|---|---|---|
