@@ -47,3 +47,30 @@ Not tried: passing certificates and cuts down before their check. A child would 
 - A prepare time divided by three as the only control of the interval. It settles at a queue of two intervals.
 - Sending each late vote to all hubs. Trees that cross sites then sent 2.6 times the aggregates, and had 352 / 864.
 - Making the handoff of a large batch wait while the origin's uplink is full, which I dropped before building it. On a full link the samples of the queue expire, and a carrier's word on its progress would let it hold a batch for minutes.
+- 1,000 voters in the simulator. The run took 6.5 GB and was ended after 15 minutes, without a result, on a loaded machine. 4,096 voters have never run.
+
+## The deletion of the path without lanes
+
+0bb6cb79 deletes that path, 3,600 lines net, and chooses 25 hubs above 40 voters. The next commit reverts it: trees fail scenarios that relays pass.
+It also deletes the tests of relays and of staging that have no counterpart, and leaves the docs unchanged. Only the simulator's tests were run on it.
+
+With it, the tests of four known issues pass as regular tests: the censored observer, batches of 55 kB, the throttling leader, and the voter that still downloads. These tests fail:
+
+| Test | Result at 0bb6cb79 |
+|---|---|
+| `handed_off_batches_are_answered_in_time_on_saturated_processors`, a known issue of relays too | A wait of 8.8 s |
+| `a_slow_origin_uploads_its_batch_once`, a known issue of relays too | No receipt in 60 s, where one copy takes 38 s |
+| `a_download_goes_on_although_its_fragments_are_over_a_second_apart` | No receipt in 12 s |
+| `the_excess_is_refused_and_the_rate_recovers_once_the_processors_are_fast_again` | Refusals take 3.0 s, with a limit of 2 |
+| `a_burst_at_the_start_of_a_lasting_overload_is_answered_in_time` | 52 of 60 batches have no answer |
+| `overload_without_lanes_is_refused_and_drained`, which then has trees | Not analyzed |
+| `consecutive_epoch_changes_do_not_starve_batches` | 189 batches are open at the end, with a limit of 150. None starves: p50 197, at most 334 ms. |
+| `a_steady_chain_recovers_from_a_lost_handoff` | The test's fault: it expects over 100 ms for the recovery, and a leaf takes 72 |
+| `a_lane_is_ordered_although_a_liar_and_a_lagging_voter_do_not_acknowledge_it` | One view change. It has no trees and passes on main; the cause is unknown. |
+| `no_attack_on_the_trees_does_lasting_damage` | `slow-hubs` raises p99 4.9 times. It passes at 50b51695. |
+| `no_kept_strategy_does_lasting_damage_with_trees` | `large-batch-flood` leaves 66% committed. `padded-blocks` raises p99 16 times, `small-handoff-flood` 6.7, `false-credit` 3.6 and `slow-followers` 3.4. |
+| Campaign seeds 59602 and 1590 | An operation is unanswered after 5 s |
+| `random_schedules_keep_every_promise` | No schedule reaches `QueueInHalt` |
+| `batches_of_8_kb_are_answered_in_time_under_overload_on_slow_links` | A wait of 5.4 s. It has no trees, and failed on main then too. |
+
+Most concern overload or large batches. Start with the answer to a leaf's handoff under overload.
