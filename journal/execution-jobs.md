@@ -88,6 +88,9 @@ missed no timeout, and kept its term of 30 s. Its executor ran or waited for a c
 Such a leader now resigns (docs/protocol.md#slow-leaders). Five real voters carried 40,000 batches/s, and from second 3 on the leader's process was stopped for 8 ms of each 12.
 An earlier build then stayed at a p50 of 154 to 175 ms. With the rule the leader resigned in the second of these seconds, and p50 returned to 95 to 98. That is one pair of runs, on a RAM disk and a busy machine.
 
+On 31 machines, of which 12 and 15 lost over a core, two leaders resigned in each of two runs. **That gave no visible gain, and one resignation probably did harm:** early in the run of 150,000 single transfers a second, five more views ended in the next second,
+most for overdue work. A successor seems to inherit the backlog without the time to clear it. The other three resignations cost one view each.
+
 ## Tests of late results
 
 | What can go wrong | Test |
