@@ -213,7 +213,28 @@ A typical batch with trees took 67 to its proposal, 46 to prepare, 5 to sync and
 A saturated leader now resigns, an idle node probes its uplink before the first load, and waiting batches follow a move. All three concern differences between machines.
 Do 31 machines of 8 cores now hold both target rates for 60 s, beside Jolteon, and what does a paused site cost?
 
+### Result (ms)
+
+Commit 0f357ec, one run each, on older processors than in question 7. The median machine had 0.7 to 0.9 cores of steal, and a tenth 2 to 3 or more. No run had a violation.
+
+| Offered batches/s | 150,000 of one, 60 s | 100,000 of ten, 60 s | 120,000 of one, a site paused for 4 s |
+|---|---|---|---|
+| p50 / p99, against the limit of 63 | 181 / 1,686 | 441 / 11,231 | 348 / 6,017 |
+| Jolteon, 15 s | 137 / 348 | 202 / 2,615 | |
+| Refused; unanswered | 2.8%; 0 | 16%; 152 | 19%; 0 |
+| A typical batch: outbox, proposal, data, execution, prepare, sync, commit | 0, 66, 6, 5, 33, 7, 29 | 52, 182, 6, 4, 57, 10, 45 | |
+| The median block commits at half / 90% / the last of the machines | 90 / 142 / never | 119 / never / never | |
+| Voters that replayed over 100,000 entries; view changes | 4; 9 | 10; 5 | 7; 4 |
+| The median machine's cores: working, stolen, idle | 3.6, 0.9, 3.3 | 3.6, 0.7, 3.1 | 2.6, 0.8, 4.1 |
+| Mbit/s, median / busiest; disk busy, median | 232 / 555; 24% | 391 / 510; 37% | 155 / 256; 14% |
+
+At 100,000 the slowest 1% were all one bank's, whose machine lost 2.8 cores and started its calls up to 10 s late. At 150,000 the first resignation was followed by five views in a second.
+
 ## Question 10
+
+All three runs are worse than those of question 7. Is that the hosts, the nodes or the client? Only both commits on the same machines can tell, with each program's load process.
+
+## Question 11
 
 The trees now regroup before there is load, and spare parents that are only slow; both were fitted in the simulator to the logs of question 8. Do they now win on 151 machines?
 
