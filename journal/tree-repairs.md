@@ -25,9 +25,10 @@
 | The leader is killed, and its successor probes its subtree | 20 | 588 | 1 |
 | The same, but the successor swaps a disconnected parent at once | 20 | 296 | 1 |
 
-With the later limits below, and 30 short pauses a minute at every node, 37 random frozen voters gave 906 ms in one run.
+With the later limits below, the first two rows gave 949 and 905 ms, and 770 and 784 ms, without a view change. The run with 905 ms refused 80 attempts as overload, which were repeated and answered.
+With 300 voters and 500 batches/s, 74 frozen hubs and parents gave 1,057 ms. A run with 1,000 voters printed nothing in 22 minutes on a shared host, so that size is unmeasured.
 
-**Campaigns.** 13 voters with 4 hubs: no failure in 1,000 schedules, whose longest wait after healing was 8.7 s. The first version had failed one. 25 voters with 3 hubs and two levels: none in 200.
+**Campaigns.** 13 voters with 4 hubs: no failure in seeds 0 to 999, where the first version had one. Seeds 1,000 to 1,999 ran after the checker had begun to test a parent's own votes, and had one failure (below). The longest wait after healing was 12.3 s. 25 voters with 3 hubs and two levels: none in 200.
 
 **Attacks** (`strategies/trees/`): 61 voters, 10 hubs, 300 batches/s, 8 s, one run each. The 15 faulty voters hold the hubs and the next parents, except for the two that blame. The fault-free p99 is 97 ms.
 
@@ -55,6 +56,7 @@ The last three rows were still slow for most of the run, because parents without
 
 ## Open
 
+- `replay 1988 --voters 13 --hubs 4` missed the limit on progress: a batch of a burst waited 5.1 s. The schedule has a window of one block, terms of 100 ms and a forking leader. The batch was first handed off after 2.8 s, and blocks had three batches. The cause is not established.
 - With exactly f frozen voters and frequent pauses of the others (60 a minute each, from 10 ms to 1 s, with terms of 1.5 s), 151 voters had a longest wait of 9.3 s. Every pause then stops the quorum, and a frozen collector of timeouts costs a view timeout.
 - Repairs still run where nothing has failed: 29 voters on 10 Mbit/s, at five times their capacity, swapped 11 parents in one run.
 - A majority of faulty hubs can feign queues, which slows the rotation to one parent in 10 s. No strategy tests that.
