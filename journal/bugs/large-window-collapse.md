@@ -22,7 +22,7 @@ With a quarter of the speed or more, the longest wait in about 110 runs with two
 
 **Failed.** Sending the whole least window in one packet left waits of 19 s. A status cannot tell a busy recipient from a queue on the link.
 
-**Fix.** A node measures how late its own ticks are, and takes its peers to be as busy. The send windows subtract four times that from the delay. With idle processors it is 0, so slow links are unchanged.
+**Fix.** A node measures how late its own ticks are, and takes its peers to be as busy. The send windows subtract eight times that from the delay; four times left waits of over 7 s, against 4.9. With idle processors it is 0, so slow links are unchanged.
 In `saturated_processors_do_not_slow_large_batches_on_idle_links`, 31 of 40 batches lacked a receipt before, and none does now. An idle owner among saturated peers still takes their delay for a queue.
 
 Another model tester saw a stall of 49 s with two voters cut off, after a third had sent extreme values. That was [another fault](former-liar.md).

@@ -25,6 +25,8 @@ const STALL_MEMORY_US: u64 = 3_000_000;
 /// Twice the interval of the ticks while work waits.
 const MAX_TICK_GAP_US: u64 = 20_000;
 const MAX_UNECHOED_COUNT: usize = 64;
+/// The copies of a single batch are a burst too, so only one of this many times the target queue shrinks a window.
+const BURST_DIVISOR: u64 = 4;
 
 /// The least one-way delay of a path, with the offset between the clocks, and when it was seen.
 #[derive(Clone, Copy, Debug, Default)]
@@ -193,8 +195,8 @@ impl Packets {
         }
         let delay_us = i128::from(now_us) - i128::from(status.sent_us);
         path.inbound_queue_us = path.inbound_delay.record_sample(delay_us, now_us);
-        path.outbound_queue_us =
-            path.measure_unechoed_queue_us(status, now_us).max(status.queue_us.min(u32::MAX.into()));
+        path.outbound_queue_us = (path.measure_unechoed_queue_us(status, now_us) / BURST_DIVISOR)
+            .max(status.queue_us.min(u32::MAX.into()));
         (path.peer_sent_us, path.received_us) = (status.sent_us, now_us);
         true
     }
@@ -311,7 +313,7 @@ mod tests {
     #[test]
     fn a_status_that_the_peer_does_not_echo_shows_a_queue() {
         // What the peer echoes at 100 ms, of the statuses at 1 and 40 ms on a path of 10 ms, and the expected queue.
-        for (echo_us, expected_us) in [(1_000, 49_960), (40_000, 0)] {
+        for (echo_us, expected_us) in [(1_000, 49_960 / BURST_DIVISOR), (40_000, 0)] {
             let (mut packets, bank, offset_us) = (Packets::default(), get_bank(1), 7_000_000);
             for (sent_us, reply_us, echo_us) in [(1_000, 11_000, 1_000), (40_000, 100_000, echo_us)] {
                 packets.schedule_packet(bank, sent_us);

@@ -22,7 +22,7 @@ const TARGET_QUEUE_US: [u64; 2] = [14_000, 10_000];
 const PREFERENCE_QUEUE_US: u64 = 4_000;
 const USUAL_INTERVAL_US: u64 = 20_000;
 /// The delays of busy processors vary widely.
-const TURN_DELAY_COUNT: u64 = 4;
+const TURN_DELAY_COUNT: u64 = 8;
 const MIN_WINDOW_BYTES: u64 = 1 << 10;
 /// The least windows of all lanes of a class together. The controller shares a link unevenly and takes
 /// jitter for a queue, and a lane with less would take seconds for a few batches.
