@@ -4,10 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use meridel_client::BusinessTimeZone;
+use meridel_client::{BusinessTimeZone, ClientConfig};
+use meridel_devnet::ClientConfigMode;
 use meridel_keystore::{
-    FoundingRecord, KEY_ROLES, NewKey, Protection, StoredKey, create_private_directory, generate_member_keys,
-    get_role_name, read_genesis, read_member, read_node_keys, write_member,
+    FoundingRecord, KEY_ROLES, NewKey, OPERATOR_TOKEN_FILE_NAME, Protection, StoredKey,
+    create_private_directory, generate_member_keys, get_role_name, read_genesis, read_member, read_node_keys,
+    replace_member, write_member,
 };
 use meridel_node::NodeConfig;
 use meridel_types::{Addresses, BankId, Genesis, Hash, KeyRole, Member, MemberSecrets, SignatureScheme};
@@ -117,6 +119,12 @@ pub struct InitArguments {
     /// The zone of the bank's value dates and statements, such as Europe/Berlin [default: UTC]
     #[arg(long, value_name = "ZONE")]
     business_time_zone: Option<BusinessTimeZone>,
+    /// Adds a node at this host to a bank without one. Rewrites member.json, and keeps the settings of client.toml
+    #[arg(long)]
+    host: Option<String>,
+    /// The peer port of that node. The stream and HTTP ports are the next two
+    #[arg(long, value_name = "PORT", requires = "host", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..=65_533))]
+    base_port: u16,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -247,6 +255,16 @@ fn append_time_zone(config_path: &Path, zone: Option<&BusinessTimeZone>) -> Resu
     Ok(meridel_keystore::replace_public_file(config_path, text.as_bytes())?)
 }
 
+/// The key goes first, since the file can end with a table.
+fn add_operator_token(config_path: &Path) -> Result<()> {
+    let text = std::fs::read_to_string(config_path)?;
+    let text = format!(
+        "operator_token = \"{KEY_DIRECTORY_NAME}/{OPERATOR_TOKEN_FILE_NAME}\"\n{}",
+        text.trim_start_matches('\u{feff}')
+    );
+    Ok(meridel_keystore::replace_public_file(config_path, text.as_bytes())?)
+}
+
 /// Writes the client.toml of a bank without a node.
 fn initialize_client(
     directory: &Path,
@@ -256,7 +274,11 @@ fn initialize_client(
     output: &Output,
 ) -> Result<()> {
     let config_path = directory.join("client.toml");
-    ensure!(!config_path.exists(), "{} already exists and is not overwritten", config_path.display());
+    ensure!(
+        !config_path.exists(),
+        "{} already exists and is not overwritten; to add a node, pass --host",
+        config_path.display()
+    );
     copy_genesis(directory, genesis)?;
     let config = meridel_devnet::format_client_config(bank, Path::new(GENESIS_FILE_NAME), false)?;
     meridel_keystore::create_public_file(&config_path, config.as_bytes())?;
@@ -272,8 +294,22 @@ fn initialize_client(
 }
 
 pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> {
-    let InitArguments { directory, genesis: genesis_path, fingerprint, business_time_zone } = arguments;
-    let (genesis, member) = (read_genesis(&genesis_path)?, read_member(&directory.join(MEMBER_FILE_NAME))?);
+    let InitArguments { directory, genesis: genesis_path, fingerprint, business_time_zone, host, base_port } =
+        arguments;
+    let member_path = directory.join(MEMBER_FILE_NAME);
+    let (genesis, mut member) = (read_genesis(&genesis_path)?, read_member(&member_path)?);
+    let adds_node = host.is_some();
+    if adds_node {
+        let addresses = AddressArguments { host, no_node: false, base_port }.build_addresses()?;
+        ensure!(
+            !member.has_node() || member.addresses == addresses,
+            "{} already has a node at {}, but --host and --base-port name {}",
+            member_path.display(),
+            member.addresses.peer,
+            addresses.peer
+        );
+        member.addresses = addresses;
+    }
     let (chain_id, bank) = (genesis.compute_chain_id(), member.bank);
     ensure!(
         chain_id == fingerprint,
@@ -310,7 +346,23 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
     }
     let founding_record = FoundingRecord::new(&key_directory, bank, chain_id);
     founding_record.require_absent()?;
+    let client_config_path = directory.join("client.toml");
+    let kept_config = (adds_node && client_config_path.exists())
+        .then(|| ClientConfig::read(&client_config_path))
+        .transpose()?;
+    let zone = match &kept_config {
+        Some(config) => config.business_time_zone.clone().unwrap_or_default(),
+        None => business_time_zone.clone().unwrap_or_default(),
+    };
+    ensure!(
+        business_time_zone.as_ref().is_none_or(|requested| requested.to_string() == zone.to_string()),
+        "{} keeps business_time_zone {zone}, so omit --business-time-zone",
+        client_config_path.display()
+    );
     copy_genesis(&directory, &genesis)?;
+    if adds_node {
+        replace_member(&member_path, &member)?;
+    }
     let template = NodeConfig::new(bank, GENESIS_FILE_NAME);
     meridel_devnet::initialize_bank_directory(
         &directory,
@@ -318,16 +370,20 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
         Path::new(GENESIS_FILE_NAME),
         chain_id,
         &template,
+        if kept_config.is_some() { ClientConfigMode::Keep } else { ClientConfigMode::Create },
     )
     .with_context(|| format!("cannot initialise {}", directory.display()))?;
-    let client_config_path = directory.join("client.toml");
-    append_time_zone(&client_config_path, business_time_zone.as_ref())?;
+    match &kept_config {
+        None => append_time_zone(&client_config_path, business_time_zone.as_ref())?,
+        Some(config) if config.operator_token.is_none() => add_operator_token(&client_config_path)?,
+        Some(_) => {}
+    }
     // The record follows the files, so that a failure to write them does not use up the chain id.
     founding_record
         .write_all()
         .context("the node is initialised, but its record is not; repeat this command")?;
     if record.is_none() {
-        meridel_client::ClientConfig::read(&client_config_path)?.load_verifier()?.add_own_member(member);
+        ClientConfig::read(&client_config_path)?.load_verifier()?.add_own_member(member);
     }
     output.print_result(
         &json!({ "bank": bank, "chain_id": chain_id, "in_genesis": record.is_some() }),
@@ -338,9 +394,8 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
                 "not in genesis: a motion must register or admit it"
             };
             format!(
-                "initialised {bank}, {role}\nbusiness_time_zone in client.toml: {}\n\
+                "initialised {bank}, {role}\nbusiness_time_zone in client.toml: {zone}\n\
                  back up {} now: it records this chain\nstart the node with `meridel node --config {}`",
-                business_time_zone.unwrap_or_default(),
                 key_directory.display(),
                 config_path.display()
             )

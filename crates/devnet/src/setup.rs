@@ -50,8 +50,16 @@ impl NewBank {
             Path::new(GENESIS_FROM_BANK_DIRECTORY),
             chain_id,
             template,
+            ClientConfigMode::Create,
         )
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ClientConfigMode {
+    Create,
+    /// The bank has been a member without a node, and its client.toml is left unchanged.
+    Keep,
 }
 
 /// Writes node.toml, client.toml, the operator token and the store's initial record beside an existing
@@ -63,6 +71,7 @@ pub fn initialize_bank_directory(
     genesis_path: &Path,
     chain_id: Hash,
     template: &NodeConfig,
+    client_config_mode: ClientConfigMode,
 ) -> Result<()> {
     let config_path = directory.join("node.toml");
     ensure!(!config_path.exists(), "{} already exists and is not overwritten", config_path.display());
@@ -73,8 +82,10 @@ pub fn initialize_bank_directory(
     let mut create_files = || {
         generate_token(&token_path)?;
         created_paths.push(&token_path);
-        create_public_file(&client_config_path, client_config.as_bytes())?;
-        created_paths.push(&client_config_path);
+        if client_config_mode == ClientConfigMode::Create {
+            create_public_file(&client_config_path, client_config.as_bytes())?;
+            created_paths.push(&client_config_path);
+        }
         DiskStore::create(directory.join(&config.data_directory), chain_id, config.bank)?;
         config.write(&config_path)
     };

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     KeystoreError, create_public_file,
     files::{format_json, parse_versioned_json, read_public_file},
+    replace_public_file,
 };
 
 const MEMBER_FILE_VERSION: u8 = 1;
@@ -39,9 +40,16 @@ pub fn read_member(path: &Path) -> Result<Member, KeystoreError> {
 
 /// Creates the file. Fails if `path` exists.
 pub fn write_member(path: &Path, member: &Member) -> Result<(), KeystoreError> {
+    create_public_file(path, &format_member(path, member)?)
+}
+
+pub fn replace_member(path: &Path, member: &Member) -> Result<(), KeystoreError> {
+    replace_public_file(path, &format_member(path, member)?)
+}
+
+fn format_member(path: &Path, member: &Member) -> Result<Vec<u8>, KeystoreError> {
     verify_member(path, member)?;
-    let document = MemberDocument { version: MEMBER_FILE_VERSION, member: member.clone() };
-    create_public_file(path, &format_json(&document))
+    Ok(format_json(&MemberDocument { version: MEMBER_FILE_VERSION, member: member.clone() }))
 }
 
 fn verify_member(path: &Path, member: &Member) -> Result<(), KeystoreError> {

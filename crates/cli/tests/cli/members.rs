@@ -2,7 +2,10 @@
 
 use serde_json::Value;
 
-use crate::harness::{Workspace, get_bank, get_config};
+use crate::{
+    failover::start_node,
+    harness::{Workspace, get_bank, get_config, wait_until},
+};
 
 const BANK: &str = "SMALDEFF";
 const CONFIG: &str = "--config small/client.toml";
@@ -43,4 +46,39 @@ fn a_member_without_a_node_pays_and_reads_through_other_nodes_and_is_nobodys_pee
         workspace.run_json(&format!("node-status {}", get_config(0)))["peers"].as_array().unwrap().len(),
         3
     );
+}
+
+#[test]
+fn a_member_without_a_node_adds_one_and_is_admitted() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    let port = port_owner.get_node(0).read_config().unwrap().network.listen.port();
+    let fingerprint = devnet.get_genesis().compute_chain_id();
+    let init = format!("init --directory small --genesis genesis.json --fingerprint {fingerprint}");
+    workspace.run_json(&format!("keys generate --bank {BANK} --directory small --no-node"));
+    workspace.run_json(&format!("{init} --business-time-zone Europe/Berlin"));
+    workspace.pass_motion("register small/member.json");
+    workspace.run_json(&format!("members {CONFIG}"));
+    workspace.run_failing(&init, "pass --host");
+
+    let addresses = format!("--host 127.0.0.1 --base-port {port}");
+    let [client_config, member] =
+        ["small/client.toml", "small/member.json"].map(|name| workspace.read_file(name));
+    workspace.run_failing(&format!("{init} {addresses} --business-time-zone UTC"), "Europe/Berlin");
+    assert_eq!(workspace.read_file("small/member.json"), member);
+    workspace.run_json(&format!("{init} {addresses}"));
+    assert_eq!(
+        workspace.read_file("small/client.toml"),
+        format!("operator_token = \"keys/operator.token\"\n{client_config}")
+    );
+    workspace.run_failing(&format!("{init} {addresses}"), "initialised once");
+    workspace.run_failing(&format!("{init} --host other.example"), "already has a node");
+
+    let _node = start_node(&workspace, "small");
+    workspace.pass_motion(&format!("change-addresses {BANK} {addresses}"));
+    let wait_for_node = format!("node-status {CONFIG} --wait --timeout-s 120");
+    let status = workspace.run_json(&wait_for_node);
+    assert_eq!((status["bank"].as_str(), status["phase"].as_str()), (Some(BANK), Some("observing")));
+    workspace.pass_motion("admit small/member.json");
+    wait_until(|| workspace.run_json(&wait_for_node)["phase"] == "voting");
 }
