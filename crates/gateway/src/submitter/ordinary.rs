@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use meridel_types::{KeyHandle, LedgerCommitment};
+use meridel_types::{KeyHandle, LedgerCommitment, RuleSet};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::Submitter;
@@ -40,9 +40,19 @@ pub(super) struct LastRead {
     has_own_batch: bool,
     /// When a round last found a batch of another client.
     last_break: Option<Instant>,
+    /// Whether genesis or a certified entry has shown that the rules have streaks.
+    has_streaks: bool,
 }
 
 impl LastRead {
+    /// Returns whether every later read follows the start of the ledger's streaks. A node's `rules_version` is
+    /// no evidence: a faulty node could announce the upgrade early, and hold a batch until it has passed.
+    pub fn confirm_streaks(&mut self, genesis_version: u8, last_batches: LastBatches) -> bool {
+        self.has_streaks |=
+            RuleSet::from_version(genesis_version).has_streaks || last_batches.signer_id.is_some();
+        self.has_streaks
+    }
+
     pub fn replace(&mut self, read: ReusableRead, last_batches: LastBatches, signer_id: u64) {
         let streak = last_batches.get_streak(signer_id);
         if self.streak.replace(streak).is_some_and(|previous| previous != streak) {
@@ -148,6 +158,17 @@ mod tests {
 
     use super::*;
     use crate::ledger_time::LedgerTime;
+
+    #[test]
+    fn streaks_of_an_upgraded_ledger_are_confirmed_only_by_an_indexed_batch_with_a_signer() {
+        let build_last_batches =
+            |signer_id: Option<u64>| decode(&encode(&(signer_id, 0_u64, 1_u64))).unwrap();
+        assert!(LastRead::default().confirm_streaks(4, LastBatches::default()));
+        let mut last_read = LastRead::default();
+        let results = [None, Some(7), None]
+            .map(|signer_id| last_read.confirm_streaks(3, build_last_batches(signer_id)));
+        assert_eq!(results, [false, true, true]);
+    }
 
     #[test]
     fn read_is_reused_for_a_second_and_only_in_a_steady_streak() {

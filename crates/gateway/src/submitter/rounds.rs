@@ -191,7 +191,8 @@ impl Submitter {
         // The read is fresh only for the payments that were accepted before it.
         let start = Instant::now();
         // The ledger's streaks lack the batches before version 4, so the read must follow that upgrade.
-        let has_streaks = self.client.get_rule_set().has_streaks;
+        let has_streaks = last_read
+            .confirm_streaks(self.client.get_genesis().version, self.driver.journal.get_last_batches());
         let LedgerRead { ledger, clock, payment_key, view, .. } =
             self.sign_during(last_read, self.reader.read_ledger()).await?;
         last_read.discard_if_later_than(ledger.time_ms);
