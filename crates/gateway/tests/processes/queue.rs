@@ -2,7 +2,10 @@
 
 use std::{fs, thread, time::Duration};
 
-use meridel_types::{BankId, Batch, MotionAction, Outcome, Priority, testing::get_euro};
+use meridel_keystore::{KeyFile, get_key_path};
+use meridel_types::{
+    BankId, Batch, KeyRole, MotionAction, Outcome, Priority, ProvenKey, SignatureScheme, testing::get_euro,
+};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -401,6 +404,30 @@ fn message_without_an_id_keeps_its_id_while_it_waits_and_after_its_cancellation(
     fund_bank(&cluster, 1000);
     assert_eq!(gateway.post_xml("queue=true", &message).list_codes(), ["DS02"]);
     assert_eq!(gateway.get_euro_balance(), 1000);
+    assert_eq!(gateway.post_xml("", &build_single("named", 1, 10)).list_codes(), ["ACSC"]);
+}
+
+#[apply(register_test!)]
+fn known_issue_a_key_replacement_ends_a_queued_message_without_an_id_for_good() {
+    let cluster = start_unfunded();
+    let (gateway, message) = (cluster.start_gateway(0), build_single("NONREF", 1, 10));
+    wait_until(|| {
+        gateway.post_xml("queue=true&format=json&wait_ms=0", &message).to_json()["position"].is_u64()
+    });
+    drop(gateway);
+    let (bank, role) = (BankId::from_devnet_index(0), KeyRole::Payment);
+    let key_file = KeyFile::generate(bank, role, SignatureScheme::Ed25519);
+    let key = ProvenKey::new(bank, role, &key_file.to_secret_key());
+    cluster.pass_motion(MotionAction::ReplaceKey { bank, role, key });
+    let key_path = get_key_path(&cluster.devnet.get_node(0).get_key_directory(), role);
+    fs::remove_file(&key_path).unwrap();
+    key_file.write(&key_path).unwrap();
+    fund_bank(&cluster, 1000);
+
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| gateway.post_xml("queue=true", &message).status == 200);
+    let answer = gateway.post_xml("queue=true", &message);
+    assert_eq!(answer.list_codes(), ["DS02"], "the known issue is fixed if the code is ACSC");
     assert_eq!(gateway.post_xml("", &build_single("named", 1, 10)).list_codes(), ["ACSC"]);
 }
 
