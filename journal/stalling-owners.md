@@ -80,6 +80,7 @@ Throttling the leader would only make that permanent. Each change below was adde
 
 The search then found that voters without cuts bypassed lanes that still committed, and were left with faulty carriers: a p99 of 1,089 to 1,448 with 9 voters, against 189 to 355 before.
 The early bypass now needs an own batch that is late and no recent commit of the own lane, and any bypass ends once a cut names that lane. Those findings then had 190 to 443, and the flood 566 to 615.
+At 9294b49 the longest waits of three seeds were 719, 1,071 and 2,277. The last was not traced, so the known issue stays.
 
 `padding-leader` also passed `no_kept_strategy_does_lasting_damage` by chance, since at 3 batches/s an owner needs seconds to collect half a timeout of overdue time. A quarter now suffices. Carrying half of that time into the next view gained nothing.
 
