@@ -49,7 +49,7 @@ At an earlier commit, with the early copy for a distant leader, 40 hubs had 103 
 
 **Campaign.** Of 1,000 schedules with 13 voters and 4 hubs (`campaign --voters 13 --hubs 4`), 13 miss the limit on progress: seeds 42, 83, 162, 174, 218, 240, 408, 522, 844, 903, 910, 921 and 938. No other check fails.
 I did not trace those 13; faulty hubs that nothing replaces are the expected cause. In an earlier run one seed failed `HighestCertificate` after a restore from an old disk. The checker had seen the hub's own vote only later, in a certificate; it now records it from the aggregate.
-An aggregate can leave after its sender's timeout, so the checker does not yet test a hub's own votes against its fence and its timeouts.
+An aggregate can leave after its sender's timeout, so the checker did not test a hub's own votes against its fence and its timeouts; it [does now](tree-repairs.md).
 
 **Scenarios.** With `MERIDEL_SIM_HUBS=4`, 315 passed and 46 failed; one had not ended after 330 s. Many assume that a chosen node owns a lane or hears every vote, or put a whole load on four hubs. I traced only the one on clocks, whose jump of time now precedes a commit.
 Look first at `the_monitor_convicts_an_equivocating_leader_and_a_double_voter`: no proof arose, perhaps because the adversary does not edit a child's cut, or because hubs compare no aggregates. The known issue on large batches and saturated processors did not show with trees, which forward every batch over 8 KiB; that may be its fix.

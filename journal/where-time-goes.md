@@ -234,15 +234,28 @@ At 100,000 the slowest 1% were all one bank's, whose machine lost 2.8 cores and 
 
 All three runs are worse than those of question 7. Is that the hosts, the nodes or the client? Only both commits on the same machines can tell, with each program's load process.
 
-## Question 11
+### Result (p50 / p99 in ms)
 
-The trees now regroup before there is load, and spare parents that are only slow; both were fitted in the simulator to the logs of question 8. Do they now win on 151 machines?
+Runs of 10 s, in the order of the columns and then the rows. The median machine had 0.55 to 1.05 cores of steal. No run had a violation or an unanswered batch.
+
+| Nodes; load processes | 1b9b188; 1b9b188 | 0f357ec; 0f357ec | 0f357ec; 1b9b188 |
+|---|---|---|---|
+| 150,000 of one, none refused | 120 / 674 | 108 / 230 | 119 / 351 |
+| The same again | 126 / 299 | 128 / 302 | 104 / 178 |
+| p99 of their first seconds | 1,303, 387 | 268, 324 | 201, 151 |
+| 120,000 of one, a site paused for 4 s; refused | 284 / 3,215; 7% | 353 / 2,447; 9% | 263 / 3,588; 9% |
+| Its longest wait | 7,979 | 5,267 | 10,215 |
+
+**It was the hosts,** as far as runs of 10 s can show; batches of ten were not compared. The same commit has a p99 of 230 on one set of machines, and 1,686 on another.
+The uplink probe shortens the first second. Batches that follow a move shorten the longest wait with a site paused, but not to the target.
 
 ## What stands in the way
 
-1. **A busy bank on a slow node.** A quorum commits a block in 75 to 86 ms, whatever the last machines do. But at 150,000 the largest bank had a p99 of 10 s and six others of 1.7 to 3.9 s, against 0.5 s for the median bank.
-   A client moves at most a few thousand batches a second to one other node ([slow-entry-node.md](slow-entry-node.md)), and these banks send up to 37,000. Why each of them was slow has not been traced.
-2. **Voters that stay behind.** The slowest replayed 77% and 99% of the two runs' entries, and never voted for long. With a tenth of the machines that slow, the quorum has little slack, and the prepare stage takes 26 to 35 ms instead of 15.
-3. **The cold start.** Windows need about a second to reach these rates. [A probe of the links](windows-follow-load.md#a-probe-while-the-ledger-is-idle) now shortens that.
-4. **The way to a block** takes 55 to 65 ms for a typical batch, against 30. The leader executes one block at a time, and the largest bank still hands off over half of its batches.
-5. Threads wait for a core for 30 to 65% as long as they run, on machines that are almost half idle. Scheduler hints gained nothing on one machine ([node-stages.md](node-stages.md)).
+The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 2 times that, and p99 2.8 to 5.6 times in short runs and 27 times in the one of a minute.
+
+1. **A busy bank on a starved host.** A client now leaves a slow node, but its own threads need 27 to 36 us for each batch, and share that host.
+2. **Voters that stay behind.** One that loses 3 of 8 cores replays for the whole run. With 7 such voters, or a site down, every quorum waits for the slowest of the rest, and p50 triples.
+3. **The way to a block** takes 46 to 66 ms for a typical batch, against 30. The leader executes one block at a time, and the largest bank hands off a sixth to a half of its batches.
+4. **Changes of leader under load.** A successor inherits the backlog, and can lose its view for overdue work within 150 ms.
+5. Threads wait for a core for 30 to 55% as long as they run, on machines that are almost half idle. Scheduler hints gained nothing on one machine ([node-stages.md](node-stages.md)).
+6. **Trees** have not run on separate machines since the fixes that followed question 8 ([tree-lanes.md](tree-lanes.md), [tree-repairs.md](tree-repairs.md)).
