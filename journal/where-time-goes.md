@@ -249,6 +249,11 @@ Runs of 10 s, in the order of the columns and then the rows. The median machine 
 **It was the hosts,** as far as runs of 10 s can show; batches of ten were not compared. The same commit has a p99 of 230 on one set of machines, and 1,686 on another.
 The uplink probe shortens the first second. Batches that follow a move shorten the longest wait with a site paused, but not to the target.
 
+## Question 11
+
+The trees now regroup before there is load, and spare parents that are only slow. Both were fitted in the simulator to the logs of question 8, which the simulator had not predicted.
+Do they now win on 151 machines? That decides between finishing them and repairing the relays.
+
 ## What stands in the way
 
 The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 2 times that, and p99 2.8 to 5.6 times in short runs and 27 times in the one of a minute.
