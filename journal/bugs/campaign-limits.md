@@ -122,4 +122,7 @@ For 81524, a range of 32 KiB cut the scenario's longest wait from 4.3 to 3.5 s, 
 For 63721, one budget for the motions of all unprepared blocks, with timers that restart while the leader orders other motions, took 4.6 s and six views for those 600, against 3.3 s and five.
 One motion at a time for each node took over 5 s. For 47009, counting every uncommitted block against a low credit left as many view changes, 18 in 4 s.
 
+The whole time also raised the skips in `a_chained_backlog_crosses_slow_links_about_once` from 1,588-2,128 to 1,906-2,108 in five seeds, against its limit of 2,000. With a quarter it has 1,711. That test now also bounds the bytes sent.
+Plan 63721 has since begun to draw requests for the queue, so it no longer has the mix that failed. Its scenario forces the cause.
+
 **Remaining.** While the quorum needs a voter with 40% of the others' link and the load exceeds it, views still end three or four times a second. The ledger commits at that link's rate, and no batch waits 2 s.

@@ -97,13 +97,23 @@ fn schedules_with_observers_slow_leaders_and_lagging_nodes_keep_their_limits() {
 }
 
 /// One run in 6 to 30 of each plan missed a limit. `scenarios/backlogs.rs` forces each cause.
-#[test]
-fn the_plans_of_rare_failures_keep_their_limits() {
+fn require_passing_plans(run_count: u64) {
     let runs = [9_713, 47_009, 63_721, 74_605, 81_524]
         .into_iter()
-        .flat_map(|plan| (0..4).map(move |seed| (plan, seed)));
+        .flat_map(|plan| (0..run_count).map(move |seed| (plan, seed)));
     Vec::from_iter(runs).into_par_iter().for_each(|(plan_seed, seed)| {
         let options = ScheduleOptions { plan_seed: Some(plan_seed), ..ScheduleOptions::default() };
         assert_eq!(run_schedule(seed, &options).violation, None, "plan {plan_seed}, seed {seed}");
     });
+}
+
+#[test]
+fn the_plans_of_rare_failures_keep_their_limits() {
+    require_passing_plans(4);
+}
+
+#[test]
+#[ignore = "takes about 15 minutes of processor time"]
+fn the_plans_of_rare_failures_keep_their_limits_in_120_runs() {
+    require_passing_plans(120);
 }

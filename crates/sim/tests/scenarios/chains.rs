@@ -242,6 +242,8 @@ fn a_chained_backlog_crosses_slow_links_about_once() -> TestResult {
     // A skipped link is usually named again from the voters' caches, which sends nothing.
     let copy_percent = 100 * sent_bytes.get() / (3 * chain_bytes);
     assert!(copy_percent < 110, "each other voter has been sent {copy_percent}% of the chain");
+    let skipped_count = cluster.get_counter(3, "skipped_batches");
+    assert!(skipped_count < CHAIN_LENGTH as u64, "blocks have skipped {skipped_count} batches");
     Ok(())
 }
 
