@@ -254,6 +254,19 @@ The uplink probe shortens the first second. Batches that follow a move shorten t
 The trees now regroup before there is load, and spare parents that are only slow. Both were fitted in the simulator to the logs of question 8, which the simulator had not predicted.
 Do they now win on 151 machines? That decides between finishing them and repairing the relays.
 
+### Result (p50 / p99 in ms)
+
+Commit 0f357ec, by the method of question 8, on slower and busier machines: a tenth lost 0.6 of their 2 cores or more. No run had a violation.
+
+| | Trees | 0.4.0 |
+|---|---|---|
+| Churn, two rounds; nothing refused or unanswered | 286 / 943, 257 / 518 | 296 / 758, 275 / 653 |
+| The busiest node's Mbit/s; the median node's cores | 40, 42; 0.33 | 119, 120; 0.17 |
+| 37 voters frozen after 8 s | 804 / 15,188; 25 view changes, 2,886 refused, **125 unanswered** | not repeated |
+
+**Trees have not won.** Over both questions they had the lower p50 in four rounds of four, but the lower p99 in only two. They still made over 20 repairs in a run with one absent voter.
+With exactly f frozen, every other voter is needed, and the trees did not settle. The cause has not been traced. So the relays stay the default, and their path is not deleted.
+
 ## What stands in the way
 
 The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 2 times that, and p99 2.8 to 5.6 times in short runs and 27 times in the one of a minute.
@@ -263,4 +276,4 @@ The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 2 times t
 3. **The way to a block** takes 46 to 66 ms for a typical batch, against 30. The leader executes one block at a time, and the largest bank hands off a sixth to a half of its batches.
 4. **Changes of leader under load.** A successor inherits the backlog, and can lose its view for overdue work within 150 ms.
 5. Threads wait for a core for 30 to 55% as long as they run, on machines that are almost half idle. Scheduler hints gained nothing on one machine ([node-stages.md](node-stages.md)).
-6. **Trees** have not run on separate machines since the fixes that followed question 8 ([tree-lanes.md](tree-lanes.md), [tree-repairs.md](tree-repairs.md)).
+6. **Above 64 voters,** each phase of a tree has five BLS checks in series, and the repair mistakes slow machines for failed ones ([tree-lanes.md](tree-lanes.md), [tree-repairs.md](tree-repairs.md)).
