@@ -267,6 +267,11 @@ Commit 0f357ec, by the method of question 8, on slower and busier machines: a te
 **Trees have not won.** Over both questions they had the lower p50 in four rounds of four, but the lower p99 in only two. They still made over 20 repairs in a run with one absent voter.
 With exactly f frozen, every other voter is needed, and the trees did not settle. The cause has not been traced. So the relays stay the default, and their path is not deleted.
 
+## Question 12
+
+At 100,000 batches/s of ten, every run up to question 6 had a p50 of 136 to 156, and both later ones 274 and 441. Question 10 compared only single payments. Is this a regression between ab09804 and 766001fb?
+Four voters on one machine carry that rate with either commit, and 31 need about 110 cores. So both commits alternate on the same 31 machines, for 15 s each.
+
 ## What stands in the way
 
 The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 2 times that, and p99 2.8 to 5.6 times in short runs and 27 times in the one of a minute.
