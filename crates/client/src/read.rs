@@ -23,7 +23,7 @@ pub struct VerifiedRead {
     pub halt: Option<Halt>,
     /// Empty unless the read named a bank.
     pub accounts: Vec<Account>,
-    /// Those of the bank that the read named.
+    /// The controls of the bank that the read named.
     pub controls: Controls,
     /// Empty unless the read asked for them.
     pub members: Vec<MemberRecord>,

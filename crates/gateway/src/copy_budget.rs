@@ -3,7 +3,7 @@
 use meridel_types::{Error, ErrorCode, MAX_TRANSFER_COUNT};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// Of each of the three pools. A transfer takes about 500 bytes, with its receipt and its report.
+/// The capacity of each of the three pools. A transfer takes about 500 bytes, with its receipt and its report.
 const MAX_POOL_TRANSFER_COUNT: usize = 200_000;
 
 pub(crate) struct CopyBudget {

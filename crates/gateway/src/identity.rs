@@ -192,7 +192,7 @@ pub(crate) struct Identity {
     pub has_dated_window: bool,
     /// The value date and the times that [`BatchContent::stated_times`] covers.
     pub stated_times: (Option<Date>, BTreeSet<String>),
-    /// Its [`BatchContent::stated_times`] in a journal from before 0.4.0, which kept only the limiting times.
+    /// The message's [`BatchContent::stated_times`] in a journal from before 0.4.0, which kept only the limiting times.
     pub limiting_times: Option<Hash>,
     /// Its earliest and latest time, and its `limiting_times`, in such a journal without a time zone.
     pub utc_reading: Option<(u64, u64, Hash)>,

@@ -29,7 +29,7 @@ use crate::identity::{
 /// One message of the core banking system.
 #[derive(Clone, Debug)]
 pub struct Payment {
-    /// Its expiry, predecessor and history check are set each time that it is signed.
+    /// The batch's expiry, predecessor and history check are set each time that it is signed.
     pub batch: Batch,
     pub original: OriginalMessage,
     pub window: SettlementWindow,

@@ -92,7 +92,7 @@ pub(crate) struct Backlog {
     pub held: Load,
 }
 
-/// It ends at the ledger time `until_ms`, or with the result of the payment `blocker`.
+/// A hold ends at the ledger time `until_ms`, or with the result of the payment `blocker`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Hold {
     pub until_ms: u64,
@@ -221,7 +221,7 @@ struct Lane {
     /// The signed payments.
     chain: BTreeSet<u64>,
     chain_bytes: usize,
-    /// Those in `Stage::Ready`.
+    /// The payments in `Stage::Ready`.
     ready: BTreeSet<u64>,
     /// Those whose running attempt began before a reset of ledger time or a barrier. Later payments wait for their next check.
     outdated: BTreeSet<u64>,
@@ -229,7 +229,7 @@ struct Lane {
     backoffs: BTreeSet<u64>,
     /// The first barrier at the start of the last round.
     barrier: Option<u64>,
-    /// Those whose hold has `is_behind_barrier`.
+    /// The payments whose hold has `is_behind_barrier`.
     behind_barrier: BTreeSet<u64>,
     behind_barrier_load: Load,
     /// The due payments that are on their way into the journal.

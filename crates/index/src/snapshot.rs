@@ -21,7 +21,7 @@ const MOVEMENT_PREFIX_BYTES: usize = 4;
 const MOVEMENT_KEY_BYTES: usize = MOVEMENT_PREFIX_BYTES + POSITION_BYTES + size_of::<u32>();
 
 pub(crate) enum Storage {
-    /// Its hashes yield the root at any position, so it can continue a segment that ends inside it.
+    /// A buffer's hashes yield the root at any position, so it can continue a segment that ends inside it.
     Memory {
         records: Vec<Record>,
         start_frontier: Frontier,
@@ -101,7 +101,7 @@ pub(crate) fn merge_records(
 
 #[derive(Clone)]
 pub(crate) struct Snapshot {
-    /// They cover every position below the size of `state`, in order. A buffered one may overlap its predecessor.
+    /// The parts cover every position below the size of `state`, in order. A buffered one may overlap its predecessor.
     pub parts: Vec<Arc<Part>>,
     pub state: IndexState,
 }

@@ -86,7 +86,7 @@ struct WorkerHandle {
     exit: Mutex<Receiver<()>>,
 }
 
-/// It touches the device only from the first call of `is_available` or `try_sign`.
+/// The key accesses the device only from the first call of `is_available` or `try_sign`.
 #[derive(Debug)]
 pub struct HsmKey {
     shared: Arc<Shared>,

@@ -30,7 +30,7 @@ struct KeyDocument {
     bank: BankId,
     role: KeyRole,
     scheme: SignatureScheme,
-    /// It lets an operator identify the key, and reveals a damaged seed.
+    /// The public key lets an operator identify the key, and reveals a damaged seed.
     public_key: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     seed: Option<String>,

@@ -370,7 +370,7 @@ struct CreatedNode {
     config: PathBuf,
 }
 
-/// Its text form is one line for each node: bank index, host and the path of node.toml.
+/// The text form of a cluster is one line for each node: bank index, host and the path of node.toml.
 #[derive(serde::Serialize)]
 pub struct CreatedCluster {
     nodes: Vec<CreatedNode>,

@@ -13,7 +13,7 @@ pub(crate) trait StatePart: Clone {
     fn compute_hash(&self) -> Hash;
 }
 
-/// Its encoding is that of `T`, so a peer cannot supply the hash.
+/// The wrapper's encoding is that of `T`, so a peer cannot supply the hash.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Hashed<T>(Arc<(T, OnceLock<Hash>)>);
 

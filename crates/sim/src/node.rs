@@ -44,7 +44,7 @@ pub(crate) enum Input {
         record_count: usize,
     },
     CheckpointWritten,
-    /// It runs on the node's one processor, in a later turn.
+    /// The job runs on the node's one processor, in a later turn.
     Verify(VerificationJob),
     Execute(Box<ExecutionJob>),
     Executed(Box<ExecutionResult>),
@@ -90,7 +90,7 @@ pub(crate) struct Node {
     /// Increases at each start and each stop.
     pub run: u32,
     pub clock_offset_ms: i64,
-    /// They apply at the next start.
+    /// The settings apply at the next start.
     pub settings: Settings,
     pub capacity: Capacity,
     pub usage: Usage,

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use crate::LoadArguments;
 
-/// It must not depend on the thread count, or the findings would.
+/// The size must not depend on the thread count, or the findings would.
 const GENERATION_SIZE: usize = 96;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;

@@ -66,7 +66,7 @@ pub struct Disk {
     /// The supplied bytes of that entry that are not verified yet.
     unverified_bytes: Vec<u8>,
     is_repair_rejected: bool,
-    /// Its rebuild waits until no entry is damaged.
+    /// The table's rebuild waits until no entry is damaged.
     pub(crate) is_table_damaged: bool,
     /// The entries in an archive that hangs.
     pub(crate) hung_positions: Range<u64>,

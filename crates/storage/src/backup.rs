@@ -19,8 +19,8 @@ use crate::{
 pub const LOST_AND_FOUND: &str = "lost+found";
 /// Differs from [`TEMPORARY_NAME`], which a node that was not stopped may be writing in the same archive.
 const SEGMENT_COPY_NAME: &str = "temporary-copy";
-/// Their sealed segments follow from the chain's entries alone. Links differ in their signers after a
-/// repair, and each state sync starts another suffix.
+/// The sealed segments of these streams follow from the chain's entries alone. Links differ in their signers
+/// after a repair, and each state sync starts another suffix.
 const IMMUTABLE_STREAMS: [StreamKind; 3] = StreamKind::PREFIX;
 
 /// Copies the store in `directory`, whether or not a node is using it, to the missing or empty

@@ -121,7 +121,7 @@ define_formats! {
         Fenced,
         /// Lacks a commit that others have held for several seconds, has waited as long for its disk, or has a wrong clock.
         Lagging,
-        /// Its voting key is in an HSM that is absent, slow or faulty.
+        /// The member's voting key is in an HSM that is absent, slow or faulty.
         HsmUnavailable,
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// It passes 1 in 200 absent hashes at its capacity, and more beyond it. One thread at a time may insert
+/// The filter passes 1 in 200 absent hashes at its capacity, and more beyond it. One thread at a time may insert
 /// while others look up earlier hashes.
 #[derive(Debug)]
 pub struct BloomFilter(Box<[AtomicU64]>);

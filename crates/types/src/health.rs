@@ -145,7 +145,7 @@ impl NodeStatus {
         Some(Problem { name, is_critical, title, reason, next_step })
     }
 
-    /// It rests on verified commits alone, so it also finds voters that claim to vote and do not.
+    /// The check rests on verified commits alone, so it also finds voters that claim to vote and do not.
     pub fn find_stall(&self) -> Option<Problem> {
         let wait_ms = self.commit_wait_ms.filter(|wait_ms| *wait_ms >= STALL_THRESHOLD_MS)?;
         Some(Problem {

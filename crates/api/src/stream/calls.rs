@@ -32,7 +32,7 @@ use crate::{
 const CALL_OVERHEAD_BYTES: usize = 1024;
 /// Storage queries run on the replica's thread, so a stream's further ones wait their turn.
 const MAX_ACTIVE_STORAGE_QUERIES: usize = 4;
-/// They also wait while this much is unsent.
+/// Storage queries also wait while this much is unsent.
 const MAX_UNSENT_BYTES: usize = 1 << 20;
 
 struct Call {

@@ -21,7 +21,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct ServerCertificate {
     pub config: ServerConfig,
-    /// That of the leaf. A client may have its own path around an expired issuer in the chain.
+    /// The validity of the leaf certificate. A client may have its own path around an expired issuer in the chain.
     validity: Validity,
 }
 

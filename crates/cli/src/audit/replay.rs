@@ -24,7 +24,7 @@ pub struct EntryCounts {
     pub motion_count: u64,
 }
 
-/// Its memory grows with the batches of one duplicate window, not with the history.
+/// A replay's memory grows with the batches of one duplicate window, not with the history.
 pub struct Replay {
     ledger: Ledger,
     /// The verified links of the epochs to pass, from epoch 0.

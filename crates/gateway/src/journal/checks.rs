@@ -84,7 +84,7 @@ pub(crate) enum Verdict {
 /// Why a payment is neither signed nor refused now.
 #[derive(Debug)]
 pub(crate) enum Delay {
-    /// Its window has not begun.
+    /// The payment's window has not begun.
     Early(Rejection),
     /// Another message with the same payment has no result. `sequence` is that of the gateway's.
     Behind {
@@ -97,7 +97,7 @@ pub(crate) enum Delay {
     BehindResumed { blocker: u64 },
     /// The gateway's payment was withdrawn since the start of the round.
     Withdrawn,
-    /// Its withdrawal is requested, and not confirmed yet.
+    /// The payment's withdrawal is requested, and not confirmed yet.
     WithdrawalRequested,
     /// It comes from a backup, after which it may have been withdrawn, or only another release has read it.
     Suspended,

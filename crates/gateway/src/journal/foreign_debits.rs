@@ -8,7 +8,7 @@ use meridel_types::{Entry, Hash};
 use super::{claims::has_claim, keys::Table, records::Records};
 use crate::identity::compute_signed_hash;
 
-/// It is in the journal, since a scan of `meridel submit` may be the one that finds such a batch.
+/// The counter is in the journal, since a scan of `meridel submit` may be the one that finds such a batch.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct ForeignDebits {
     /// Earlier entries are counted, or precede the journal.

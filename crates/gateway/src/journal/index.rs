@@ -171,7 +171,7 @@ impl PreparedEntry {
         Some(Self { position, time_ms: entry.time_ms, signed_hash, records })
     }
 
-    /// It is safe to repeat. Only a scan applies an entry's withdrawal.
+    /// Adds the entry to the index, and is idempotent. Only a scan applies an entry's withdrawal.
     pub fn record(&self, records: Records) -> Result<()> {
         if is_indexed(records, self.position)? {
             return Ok(());

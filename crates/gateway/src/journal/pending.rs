@@ -25,7 +25,7 @@ pub(crate) struct Expiry {
     pub provisional_start: Option<ProvisionalStart>,
 }
 
-/// That a payment is never signed again. It is journalled first, so that no restart or reset of ledger time
+/// The decision that a payment is never signed again. It is journalled first, so that no restart or reset of ledger time
 /// reopens it while the ledger records it.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Decision {
@@ -43,7 +43,7 @@ impl Decision {
 #[derive(Debug, PartialEq)]
 pub(super) enum Stage<'a> {
     Payable,
-    /// It is not signed until it is sent again, or read again.
+    /// The payment is not signed until it is sent again, or read again.
     Suspended,
     Decided(&'a Decision),
 }
@@ -61,7 +61,7 @@ pub(super) enum Event {
     Verify {
         deadline_ms: Option<u64>,
     },
-    /// Its sender has repeated it.
+    /// The sender has repeated the payment.
     Resend(Option<Expiry>),
     /// Replaces an earlier decision.
     Decide(Decision),
@@ -109,7 +109,7 @@ impl Pending {
         }
     }
 
-    /// It stays so under a decision, until the ledger has recorded that.
+    /// A payment stays suspended under a decision, until the ledger has recorded that.
     pub fn is_suspended(&self) -> bool {
         self.marks.is_restored || self.marks.is_unverified
     }

@@ -11,7 +11,7 @@ pub(super) const MAX_HOLD_DAYS: u64 = 366;
 pub(super) enum Timing {
     Due,
     Early(Rejection),
-    /// Its latest time has passed.
+    /// The payment's latest time has passed.
     Late(Rejection),
     /// Its date is outside the ledger's window, or its earliest time is too distant.
     Unorderable(Rejection),

@@ -40,7 +40,7 @@ use crate::{
 const FIRST_ROUND_TIMEOUT: Duration = Duration::from_secs(5);
 const KEY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// It names no payment, since `/healthz` needs no token.
+/// A cause names no payment, since `/healthz` needs no token.
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum FailureCause {

@@ -56,7 +56,7 @@ pub(crate) struct LedgerReader {
     client_config_path: PathBuf,
     driver: Driver,
     payment_key: watch::Sender<Arc<KeyHandle>>,
-    /// It is unknown until `time` has a read.
+    /// The flag is unknown until `time` has a read.
     is_fenced: AtomicBool,
     is_halted: AtomicBool,
     has_failed_member_read: AtomicBool,

@@ -13,7 +13,7 @@ const MOTION_TIMEOUT: Duration = Duration::from_secs(10);
 const RAISED_DAILY_BYTES: u64 = 1 << 50;
 
 impl Cluster {
-    /// Of several processes, the one that drives bank 0 passes the motion. The cluster must be ready.
+    /// Only the process that drives bank 0 passes the motion. The cluster must be ready.
     pub fn ensure_allowance(&self, daily_bytes: u64) -> Result<()> {
         if daily_bytes <= DEFAULT_DAILY_BYTES || !self.banks.contains(&0) {
             return Ok(());

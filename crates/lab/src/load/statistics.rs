@@ -13,7 +13,7 @@ const MAX_ERROR_COUNT: usize = 3;
 pub struct ClassStatistics {
     /// An unanswered operation counts with the time until it was given up.
     pub latencies: Latencies,
-    /// Of the first refusal of each operation.
+    /// The latency of the first refusal of each operation.
     pub refusal_latencies: Latencies,
     pub answered_count: u64,
     pub unanswered_count: u64,
@@ -38,7 +38,7 @@ impl Default for ClassStatistics {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
-    /// Of the ordinary batches that were scheduled in this second.
+    /// The latencies of the ordinary batches that were scheduled in this second.
     pub latencies: Latencies,
     /// The receipts that arrived in this second.
     pub receipt_count: u64,

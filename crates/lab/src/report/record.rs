@@ -42,7 +42,7 @@ pub struct Sample {
     pub epoch: Option<u64>,
     pub view: Option<u64>,
     pub ledger_size: Option<u64>,
-    /// Of the largest node.
+    /// The memory of the largest node.
     pub memory_bytes: u64,
 }
 

@@ -25,7 +25,7 @@ const MAX_REPEAT_COUNT: usize = 10;
 
 pub struct Inspection {
     pub ledger: LedgerSummary,
-    /// Of the driven banks' nodes that were up at the end.
+    /// The statuses of the driven banks' nodes that were up at the end.
     pub statuses: BTreeMap<usize, NodeStatus>,
     pub check: CheckResult,
 }

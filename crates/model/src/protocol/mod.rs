@@ -28,7 +28,7 @@ struct Node {
     group_index: u8,
     restart_count: u8,
     voter: VoterId,
-    /// Its votes for certificates that have not formed yet.
+    /// The node's votes for certificates that have not formed yet.
     open_votes: SetId,
     /// What a monitored node has signed, or what a restarted node may have signed before.
     evidence: SetId,

@@ -23,7 +23,7 @@ use crate::{Network, NetworkCounters, NetworkEvent};
 pub(crate) const MAX_PEER_QUEUE_BYTES: usize = 256 << 10;
 /// Beyond this total the network stands still, as it does on a thread that is busy.
 pub(crate) const MAX_QUEUE_BYTES: usize = 4 << 20;
-/// It also stands still once a round has waited this long. Heartbeats then stop, so peers notice a node that hangs.
+/// The network also stands still once a round has waited this long. Heartbeats then stop, so peers notice a node that hangs.
 pub(super) const MAX_ROUND_AGE: Duration = Duration::from_secs(1);
 /// Bounds the number of rounds. A decoded message also takes more memory than its encoding.
 const EVENT_OVERHEAD_BYTES: usize = 256;

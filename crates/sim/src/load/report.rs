@@ -43,7 +43,7 @@ pub struct BankReport {
     pub receipt_count: u64,
     pub refused_count: u64,
     pub unanswered_count: u64,
-    /// Of the batches that were not refused.
+    /// The latencies of the batches that were not refused.
     pub latencies: Latencies,
     /// The longest wait for a refusal.
     pub max_refusal_us: u64,

@@ -12,11 +12,11 @@ use crate::{Cluster, LoadOptions, LoadReport, NodeIndex, SECOND_US, Violation, v
 pub struct Impact {
     /// The share of their batches that committed while the load lasted.
     pub committed_share: f64,
-    /// Of the median second, so it shows lasting damage and no single pause.
+    /// The ratio in the median second, which shows lasting damage and no single pause.
     pub steady_p99_ratio: f64,
     pub p99_ratio: f64,
     pub worst_bank_p99_ratio: f64,
-    /// Of all nodes together. The time that the simulation takes follows it.
+    /// The ratio for all nodes together. The time that the simulation takes follows it.
     pub processor_ratio: f64,
     pub p99_us: u64,
     pub view_change_count: u64,

@@ -150,7 +150,7 @@ fn closed_connections_do_not_lengthen_the_wait_for_a_dropped_handoff() -> TestRe
 fn no_member_can_hold_up_a_large_batch_with_handoffs_and_parts_of_its_own() -> TestResult {
     const ATTACKER: NodeIndex = 12;
     const ORIGIN: NodeIndex = 0;
-    /// It submits through `ORIGIN`, as when its own node is down.
+    /// The debtor submits through `ORIGIN`, as when its own node is down.
     const DEBTOR: NodeIndex = 11;
     for excluded_nodes in [&[][..], &[ATTACKER]] {
         let mut cluster = start_wide_cluster(&[ATTACKER], excluded_nodes)?;

@@ -6,7 +6,7 @@ use meridel_sim::{LoadOptions, MILLISECOND_US, Violation};
 use crate::support::*;
 
 const VOTER_COUNT: usize = 13;
-/// Of the 1,000 batches that are submitted in each second.
+/// The least number of commits in each second, in which 1,000 batches are submitted.
 const MIN_COMMIT_COUNT: usize = 700;
 
 struct Scenario {

@@ -254,7 +254,7 @@ impl Part {
 pub struct Repair {
     /// The page whose turn it is.
     cursor: Option<Page>,
-    /// That page, or one that it depends on.
+    /// The page of `cursor`, or one that it depends on.
     target: Option<Page>,
     /// Unverified pages of entries.
     candidates: BTreeMap<u64, Vec<u8>>,

@@ -90,7 +90,7 @@ impl Scrubber {
     }
 }
 
-/// Its methods return `None` once the store is closed.
+/// A scan's methods return `None` once the store is closed.
 struct Scan {
     shared: Weak<Scrubber>,
     root: Directory,

@@ -21,7 +21,7 @@ struct Line([u32; LINE_SLOTS]);
 
 pub struct Memtable<const RECORD_BYTES: usize> {
     records: Vec<[u8; RECORD_BYTES]>,
-    /// Their count is a power of two.
+    /// The number of lines is a power of two.
     lines: Vec<Line>,
 }
 

@@ -16,7 +16,7 @@ const BYTES_PER_KEY: u64 = 2;
 const LOCKED_KEY_COUNT: usize = 512;
 /// A new summary has room for this many times the records of its kind, so few summaries cover them all.
 const GROWTH_FACTOR: u64 = 4;
-/// It also has room for this many runs.
+/// A new summary also has room for this many runs.
 const MIN_RUN_COUNT: u64 = if cfg!(test) { 4 } else { 64 };
 /// The limits on its size, which otherwise is an eighth of the memory that the filters leave.
 const SIZE_LIMITS: (u64, u64) = (24 << 20, 256 << 20);

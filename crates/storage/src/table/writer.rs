@@ -33,7 +33,7 @@ const FILTER_WARNING_PERCENT: u64 = 70;
 
 struct Merge {
     input_ids: Vec<u64>,
-    /// It also loads the output's filter if the inputs had theirs, which can take seconds.
+    /// The worker also loads the output's filter if the inputs had theirs, which can take seconds.
     worker: Worker<Result<(Run, Option<Filter>)>>,
 }
 

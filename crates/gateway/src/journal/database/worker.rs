@@ -43,7 +43,7 @@ pub struct Worker<'a> {
     syncer: Syncer,
     /// `None` in `meridel submit`.
     checkpoints: Option<Checkpoints>,
-    /// It changes when another connection commits.
+    /// SQLite's `data_version`, which changes when another connection commits.
     data_version: Option<i64>,
     last_flush: Instant,
     has_finished_job: bool,

@@ -14,7 +14,7 @@ use meridel_types::Nonce;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum FileKind {
     Run,
-    /// It has the id of the run that was written with it, and usually outlives that.
+    /// A value file has the id of the run that was written with it, and usually outlives that.
     Values,
 }
 

@@ -89,7 +89,7 @@ pub fn delete_rows(connection: &Connection, last_number: u64) -> Result<()> {
 pub struct Attachment {
     id: i64,
     pub length: u64,
-    /// That of the block, since SQLite uses an id again.
+    /// The checksum of the block, since SQLite uses an id again.
     checksum: [u8; 4],
 }
 
