@@ -1,5 +1,7 @@
 # Hubs and trees: one data path for any number of voters
 
+Trees lost on 151 machines and were deleted. 766001fb is the last commit with them.
+
 **Problem.** Lanes need a packet between each pair of voters for each block, so above 64 voters a second path sends everything through the leader. That path has several known issues, and branches all over the replica.
 
 **Design.** Keep lanes among at most 40 hubs, and hang the other voters below them. In a packet-level model that was fitted to real machines, p50 / p99 in ms at 2,000 batches/s on five sites:
@@ -17,7 +19,7 @@ The second path is to be deleted only once trees have beaten it on 151 machines,
 
 ## What exists
 
-This section and the next describe the first version, which only the simulator could select. [Lanes with trees](tree-lanes.md) has what followed, and docs/protocol.md [the rules](../docs/protocol.md#trees).
+This section and the next describe the first version, which only the simulator could select. [Lanes with trees](tree-lanes.md) has what followed, and docs/protocol.md at 766001fb the rules.
 
 | | Rule of the design | State |
 |---|---|---|

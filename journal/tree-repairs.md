@@ -1,6 +1,6 @@
 # Repairing the trees: swaps, a fallback and a new block
 
-**Problem.** A failed parent takes its subtree's votes with it. Two crashed hubs of four stopped 13 voters, and 13 of 1,000 schedules with trees missed the limit on progress. [The rules](../docs/protocol.md#repairs).
+**Problem.** A failed parent takes its subtree's votes with it. Two crashed hubs of four stopped 13 voters, and 13 of 1,000 schedules with trees missed the limit on progress. The rules are in docs/protocol.md at 766001fb, the last commit with trees.
 
 ## Decisions
 

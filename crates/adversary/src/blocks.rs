@@ -41,7 +41,6 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::LeaderReport { .. }
         | Message::Fragment(_)
         | Message::Site(_)
-        | Message::Overlay(_)
         | Message::LinkProbe(_)
         | Message::UtilizationRequest
         | Message::Utilization { .. }
@@ -51,7 +50,6 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::LaneReference(_)
         | Message::ChunkRequest(_)
         | Message::Chunks(_)
-        | Message::ChildCut(_)
         | Message::Acknowledgments(_)
         | Message::Handoff { .. }
         | Message::PullRequest(_)

@@ -50,7 +50,7 @@ impl Interceptor for DoubleVoter {
             Routed::Outgoing { recipient, message: Message::Vote(vote) } => {
                 routed.push(Routed::Outgoing { recipient, message: self.build_conflicting_vote(&vote) });
             }
-            // A parent's own vote is part of a sum, in which no proof could name it.
+            // A relay's own vote is part of a sum, in which no proof could name it.
             Routed::Outgoing { recipient, message: Message::Aggregate(aggregate) } => {
                 let message = self.context.build_vote(aggregate.statement);
                 let Message::Vote(vote) = &message else { return };

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use meridel_replica::{
-    Cut, CutPreview, Interceptor, LaneData, LaneRange, LaneReference, LinkProbe, Message, Now,
-    OverlayMessage, Progress, Proposal, PullRequest, Relayed, Routed, SignedTable, SizeClass,
-    SnapshotRequest, StagedProposal, StagingMessage, Status, SyncResponse, TreeReport, Work,
+    Cut, CutPreview, Interceptor, LaneData, LaneRange, LaneReference, LinkProbe, Message, Now, Progress,
+    Proposal, PullRequest, Relayed, Routed, SizeClass, SnapshotRequest, StagedProposal, StagingMessage,
+    Status, SyncResponse, Work,
 };
 use meridel_types::{
     AggregateSignature, Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate,
@@ -103,7 +103,7 @@ impl ExtremeValues {
 
     fn mutate_range(&mut self, range: &mut LaneRange) {
         match self.context.random.random_range(0..6) {
-            0 => range.lane.owner = self.context.random.random::<u8>().into(),
+            0 => range.lane.owner = self.context.random.random(),
             1 => range.lane.class = SizeClass::ALL[1 - range.lane.class as usize],
             2 => range.checksum = !range.checksum,
             _ => self.mutate_fields(&mut [&mut range.start, &mut range.length]),
@@ -115,32 +115,6 @@ impl ExtremeValues {
             0 => cut.credit_bytes = if self.context.random.random() { 0 } else { u32::MAX },
             1 | 2 => self.mutate_proposal(&mut cut.proposal),
             _ => self.mutate_sequence(&mut cut.ranges, Self::mutate_range),
-        }
-    }
-
-    fn mutate_overlay_message(&mut self, message: &mut OverlayMessage) {
-        match message {
-            OverlayMessage::Table(table) => {
-                let SignedTable { version, trees, signature } = Arc::make_mut(table);
-                match self.context.random.random_range(0..4) {
-                    0 => version.sequence = u32::MAX,
-                    1 => self.mutate_fields(&mut [&mut version.epoch, &mut version.view]),
-                    2 => trees.iter_mut().for_each(|tree| tree.reverse()),
-                    _ => self.mutate_sequence(trees, |this, tree| {
-                        this.mutate_sequence(tree, |this, voter| *voter = this.context.random.random())
-                    }),
-                }
-                let digest = SignedTable::compute_digest(self.context.chain_id, *version, trees);
-                *signature = self.context.transport_key.sign(&digest);
-            }
-            OverlayMessage::Report(report) => {
-                *report = TreeReport { table_version: None, site: Some(self.context.bank), can_vote: true }
-            }
-            OverlayMessage::BlockRequest { epoch, held_rank } => {
-                self.mutate_fields(&mut [epoch, &mut held_rank.view, &mut held_rank.height])
-            }
-            OverlayMessage::Blame(parent) => *parent = self.context.choose_peer(),
-            OverlayMessage::Fallback { epoch, view, .. } => self.mutate_fields(&mut [epoch, view]),
         }
     }
 
@@ -327,8 +301,6 @@ impl ExtremeValues {
                     false => self.mutate_sequence(ranges, Self::mutate_range),
                 }
             }
-            Message::ChildCut(child_cut) => self.mutate_cut(Arc::make_mut(&mut Arc::make_mut(child_cut).cut)),
-            Message::Overlay(message) => self.mutate_overlay_message(message),
             Message::Status(status) => self.mutate_status(status),
             Message::LaneData(data) => self.mutate_lane_data(Arc::make_mut(data)),
             Message::LaneReference(reference) if self.context.random.random_bool(0.25) => {

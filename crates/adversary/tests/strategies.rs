@@ -33,7 +33,6 @@ fn generated_and_mutated_strategies_survive_the_file_format() {
         "falsify-grant-outgoing-status",
         "falsify-credit-outgoing-proposal",
         "truncate-outgoing-pull-response",
-        "promote-outgoing-table",
     ] {
         assert!(action_names.contains(name), "{name} is never drawn");
     }
@@ -98,10 +97,10 @@ fn a_placement_follows_the_order_of_its_rotation() {
     let later =
         Placement { rotation_offset: 1, ..informed }.select_coalition(&genesis, epoch, view, leaders[0]);
     assert!(later.voters[0] == leaders[0] && later.voters.len() == 7 && later.voters != leaders, "{later:?}");
-    let hubs = Placement { first_offset: 1, is_by_member: true, ..informed };
+    let relays = Placement { first_offset: 1, is_by_member: true, ..informed };
     let leader = BankId::from_devnet_index(2);
     assert_eq!(
-        hubs.select_coalition(&genesis, epoch, view, leader).voters,
+        relays.select_coalition(&genesis, epoch, view, leader).voters,
         list_banks([0, 1, 3, 4, 5, 6, 7])
     );
 }

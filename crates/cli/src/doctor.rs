@@ -2,7 +2,7 @@
 
 mod node;
 
-use std::{collections::BTreeMap, ops::RangeInclusive, path::PathBuf, time::Duration};
+use std::{ops::RangeInclusive, path::PathBuf, time::Duration};
 
 use anyhow::{Result, anyhow, ensure};
 use clap::Args;
@@ -239,7 +239,6 @@ async fn check_cluster(checks: &mut Checks, client: &Client, is_standby: bool) -
         let commit_detail = format!("the node last committed a block {} s ago", status.commit_age_ms / 1000);
         checks.add_check("progress", report_problem(status.find_stall(), commit_detail));
         checks.add_check("history_copies", check_history_copies(&status));
-        check_trees(&status.counters).into_iter().for_each(|finding| checks.add_check("trees", finding));
     }
     let membership = client.get_verifier().get_newest_membership();
     checks.add_check("peers", check_peers(&offsets, |bank| membership.find_index(bank).is_some()));
@@ -327,22 +326,6 @@ fn check_history_copies(status: &NodeStatus) -> Result<Finding> {
         "{detail}; replace no disk that still works until f + 1 report it"
     );
     Ok((Level::Ok, detail))
-}
-
-/// Returns `None` for a node that has never been sent a table of trees.
-fn check_trees(counters: &BTreeMap<String, u64>) -> Option<Result<Finding>> {
-    let [table_count, refused_count, demotion_count, blame_count] =
-        ["adopted_tables", "refused_tables", "tree_demotions", "tree_blames"]
-            .map(|name| counters.get(name).copied().unwrap_or(0));
-    let mut detail = format!(
-        "since its start the node has adopted {table_count} tables, been replaced as a parent {demotion_count} times, \
-         and blamed a parent {blame_count} times"
-    );
-    if refused_count > 0 {
-        detail +=
-            &format!("; it has refused {refused_count} tables, so compare hub_count with the other banks'");
-    }
-    (table_count + refused_count > 0).then(|| warn_if(refused_count > 0, detail))
 }
 
 /// A member without a vote need not run a node.
@@ -474,13 +457,4 @@ fn ledger_time_is_ahead_from_60_s() {
 fn a_clock_near_the_median_can_disagree_with_the_others() {
     assert_eq!(find_agreeing_clocks([15_000, 0, 0, 70_000].into_iter()), 0..=60_000);
     assert_eq!(find_agreeing_clocks([30_000, -30_000, 30_000, -30_000].into_iter()), -30_000..=30_000);
-}
-
-#[test]
-fn trees_are_reported_only_if_there_are_any_and_a_refused_table_is_a_warning() {
-    for (name, expected) in [("syncs", None), ("adopted_tables", Some(false)), ("refused_tables", Some(true))]
-    {
-        let finding = check_trees(&BTreeMap::from([(name.into(), 1)]));
-        assert_eq!(finding.map(|finding| finding.unwrap().0 == Level::Warning), expected, "{name}");
-    }
 }

@@ -85,10 +85,6 @@ pub struct Settings {
     /// Only the simulator changes it.
     #[serde(skip)]
     pub relay_count: Option<usize>,
-    /// With more voters than this, only so many hubs own lanes, and the others hang below them. That shortens the latency
-    /// of 151 simulated voters. It is off until runs on separate machines confirm the gain. Every node needs the same
-    /// value. See journal/hubs-and-trees.md.
-    pub hub_count: Option<usize>,
     /// The size at which a leader stops adding work to a block, and catch-up to a response.
     pub target_block_bytes: usize,
     /// A starting peer that lacks at least this many entries gets a snapshot. An epoch counts as 100 more.
@@ -112,7 +108,6 @@ impl Default for Settings {
             window: None,
             block_interval_us: None,
             relay_count: None,
-            hub_count: None,
             target_block_bytes: 2 << 20,
             snapshot_distance: 20_000,
             min_execution_job_bytes: None,

@@ -23,7 +23,6 @@ use crate::{
     execution::{Executor, Previews},
     jobs::{JobResult, TableJobResult},
     ordering::{chain::Chain, deferred::Deferred, monitor::Monitor},
-    overlay::{collector::Collector, table::Overlay},
     peers::{Peers, health::Health},
     persistence::log::LogState,
     queries::{latency::LatencyMeter, reads::Reads, requests::Requests},
@@ -60,7 +59,6 @@ pub struct Replica<S> {
     pub(crate) config: ReplicaConfig,
     pub(crate) store: S,
     pub(crate) now: Now,
-    pub(crate) started_us: u64,
     pub(crate) chain: Chain,
     pub(crate) executor: Executor,
     pub(crate) previews: Previews,
@@ -70,8 +68,6 @@ pub struct Replica<S> {
     pub(crate) recovery: Recovery,
     pub(crate) pacemaker: Pacemaker,
     pub(crate) peers: Peers,
-    pub(crate) overlay: Overlay,
-    pub(crate) collector: Collector,
     pub(crate) outbox: Outbox,
     pub(crate) carrier: Carrier,
     pub(crate) lanes: Lanes,
@@ -120,16 +116,14 @@ impl<S: Store> Replica<S> {
         );
         let epoch = EpochState::new(&ledger, signer, config.bank);
         let quorums = Quorums::from(&*epoch.membership);
-
+        let lanes = Lanes::new(0, quorums, None, Hash::ZERO);
         let mut replica = Self {
             view: ViewState::new(&epoch, now.monotonic_us),
-            overlay: Overlay::default(),
-            collector: Collector::default(),
             outbox: Outbox::new(config.bank),
             carrier: Carrier::default(),
             continuity: Continuity::default(),
-            cutter: Cutter::default(),
-            lanes: Lanes::new(0, quorums, Default::default(), None, Hash::ZERO),
+            cutter: Cutter::new(&lanes),
+            lanes,
             forwarding: Forwarding::default(),
             pulls: Pulls::new(quorums),
             staging: Staging::default(),
@@ -142,7 +136,6 @@ impl<S: Store> Replica<S> {
             config,
             store,
             now,
-            started_us: now.monotonic_us,
             chain: Chain::new(ledger, genesis),
             executor: Executor::default(),
             previews: Previews::default(),
@@ -218,8 +211,6 @@ impl<S: Store> Replica<S> {
                 replica.send_ping(bank);
                 replica.request_recovery_answers(&[bank]);
                 replica.send_health_report(vec![bank]);
-            } else if let Some(repair) = &mut replica.view.repair {
-                repair.record_disconnection();
             }
             replica.charge_discarded_bytes(bank, Channel::Payload, discarded_bytes);
             replica.handle_data_path_connection(bank, is_connected);
@@ -313,9 +304,6 @@ impl<S: Store> Replica<S> {
                 }
                 return self.handle_certificate(sender, certificate);
             }
-            Message::Aggregate(aggregate) if self.overlay.has_trees() => {
-                return self.handle_subtree_votes(sender, aggregate);
-            }
             Message::Aggregate(aggregate) => self.handle_aggregate(sender, aggregate)?,
             Message::TimeoutCertificate(timeouts) => self.handle_timeout_certificate(sender, timeouts)?,
             Message::Complaint { through_view, .. } => self.handle_complaint(sender, *through_view),
@@ -333,8 +321,6 @@ impl<S: Store> Replica<S> {
             &Message::Site(site) => _ = self.peers.by_bank.entry(sender).and_modify(|peer| peer.site = site),
             Message::Cut(cut) => return self.handle_cut(sender, cut),
             Message::CutPreview(preview) => self.handle_preview(sender, preview),
-            Message::ChildCut(child_cut) => return self.handle_child_cut(sender, child_cut),
-            Message::Overlay(message) => return Ok(self.handle_overlay_message(sender, message)),
             Message::Status(status) => self.handle_status(sender, status),
             Message::LinkProbe(probe) => self.handle_link_probe(sender, probe),
             Message::UtilizationRequest => self.handle_utilization_request(sender),
@@ -408,7 +394,6 @@ impl<S: Store> Replica<S> {
         self.place_batches();
         self.adjust_credit();
         self.run_timed_step(Timer::Staging, Self::review_staging)?;
-        self.run_timed_step(Timer::Repair, |replica| Ok(replica.review_repair()))?;
         self.run_timed_step(Timer::Proposal, Self::propose_blocks)?;
         self.advance_consensus()?;
         self.forward_inline_work();
@@ -423,7 +408,6 @@ impl<S: Store> Replica<S> {
         self.run_timed_step(Timer::Deliveries, |replica| Ok(replica.repair_deliveries()))?;
         self.run_timed_step(Timer::Pulls, |replica| Ok(replica.pull_missing_blocks()))?;
         self.run_timed_step(Timer::Aggregates, |replica| Ok(replica.send_aggregates()))?;
-        self.run_timed_step(Timer::SubtreeVotes, |replica| Ok(replica.send_subtree_votes()))?;
         self.run_timed_step(Timer::Bulk, |replica| Ok(replica.send_bulk()))?;
         self.run_timed_step(Timer::Packets, |replica| Ok(replica.send_packets()))?;
         // Deferred messages arrive after admission and verification have run.

@@ -16,10 +16,7 @@ use crate::{
     data_path::leader_budgets::BlockBudget,
     ordering::chain::BlockKey,
     ordering::cut_budget::CutBudget,
-    overlay::{
-        aggregation::Aggregation, exchange::TableExchange, publishing::Publishing, relay::Relaying,
-        repair::Repair,
-    },
+    overlay::{aggregation::Aggregation, publishing::Publishing, relay::Relaying},
 };
 
 /// The newest certificates that one voter signed.
@@ -45,7 +42,6 @@ pub(crate) struct EpochState {
     /// The leaders' statements on the newest blocks that this node has held, by height and view.
     pub proposals: BTreeMap<(u64, u64), SignedStatement>,
     pub witnesses: Vec<Witnesses>,
-    pub tables: TableExchange,
     pub other_voters: Vec<BankId>,
     /// Only those with a node.
     pub other_observers: Vec<BankId>,
@@ -73,7 +69,6 @@ impl EpochState {
             tally: Tally::default(),
             timeouts: TimeoutTally::default(),
             proposals: BTreeMap::new(),
-            tables: TableExchange::default(),
             other_voters,
             other_observers,
             next_report_height: 0,
@@ -119,10 +114,6 @@ pub(crate) struct ViewState {
     /// Prepare certificates whose commit vote waits for a sync.
     pub commit_queue: VecDeque<Verified<Certificate>>,
     pub publishing: Publishing,
-    /// Set at a leader with trees.
-    pub repair: Option<Repair>,
-    /// The leader's fallback needs this node's votes directly.
-    pub votes_directly: bool,
     pub relaying: Relaying,
     pub aggregation: Aggregation,
     /// When to repeat this node's timeout, once it has been sent.
@@ -148,8 +139,6 @@ impl ViewState {
             follows_timely_view: false,
             commit_queue: VecDeque::new(),
             publishing: Publishing::default(),
-            repair: None,
-            votes_directly: false,
             relaying: Relaying::default(),
             aggregation: Aggregation::default(),
             next_timeout_us: None,

@@ -7,7 +7,6 @@ pub(crate) enum Timer {
     Silence,
     Monitor,
     Staging,
-    Repair,
     Proposal,
     EntryFetch,
     PageRepair,
@@ -17,7 +16,6 @@ pub(crate) enum Timer {
     Deliveries,
     Pulls,
     Aggregates,
-    SubtreeVotes,
     Bulk,
     Chunks,
     /// Must stay the last, because it gives the size of the table.

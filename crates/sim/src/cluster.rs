@@ -152,12 +152,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Creates a cluster whose nodes have not started. `MERIDEL_SIM_HUBS` is the default of [`Settings::hub_count`].
-    pub fn new(mut config: ClusterConfig, seed: u64) -> Self {
-        let hub_count = std::env::var("MERIDEL_SIM_HUBS")
-            .ok()
-            .map(|count| count.parse().expect("MERIDEL_SIM_HUBS is a number"));
-        config.settings.hub_count = config.settings.hub_count.or(hub_count);
+    /// Creates a cluster whose nodes have not started.
+    pub fn new(config: ClusterConfig, seed: u64) -> Self {
         let genesis = get_genesis(&config);
         let checker = Checker::new(&genesis, config.get_bank_count());
         let mut cluster = Self {

@@ -26,8 +26,6 @@ const INITIAL_BALANCE: i64 = 1_000_000_000_000;
 pub struct LoadOptions {
     pub voter_count: usize,
     pub vote_routing: Option<VoteRouting>,
-    /// See [`Settings::hub_count`].
-    pub hub_count: Option<usize>,
     /// Node `i` is at site `i % site_count`. Sites are 15 ms apart, and their nodes 0.5 ms.
     pub site_count: usize,
     /// Each node's uplink and downlink.
@@ -63,7 +61,6 @@ impl Default for LoadOptions {
         Self {
             voter_count: 31,
             vote_routing: None,
-            hub_count: None,
             exclusion_interval_s: None,
             site_count: 5,
             link_mbit_s: Some(100),
@@ -91,7 +88,6 @@ impl LoadOptions {
             settings: Settings {
                 min_execution_job_bytes: self.min_execution_job_bytes,
                 vote_routing: self.vote_routing,
-                hub_count: self.hub_count,
                 ..Settings::default()
             },
             spare_count: 0,

@@ -44,9 +44,6 @@ struct ScheduleArguments {
     /// The number of voters in every schedule [default: drawn from the seed]
     #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(4..=1000))]
     voters: Option<usize>,
-    /// Use lanes with this many hubs, and trees below them.
-    #[arg(long)]
-    hubs: Option<usize>,
     /// Takes the cluster, its faulty voters and the mix of actions from this seed, to repeat a rare failure.
     #[arg(long)]
     plan_seed: Option<u64>,
@@ -104,9 +101,6 @@ struct LoadArguments {
     /// Use the data path without lanes at any number of voters.
     #[arg(long)]
     relays: bool,
-    /// Use lanes with this many hubs, and trees below them.
-    #[arg(long)]
-    hubs: Option<usize>,
     /// Excludes one voter by a proof in each interval of this many seconds.
     #[arg(long)]
     exclusion_interval: Option<NonZero<u64>>,
@@ -162,7 +156,6 @@ impl LoadArguments {
             duration_s: self.duration.get(),
             drain_s: self.drain,
             vote_routing: self.relays.then_some(meridel_replica::VoteRouting::Relays),
-            hub_count: self.hubs,
             exclusion_interval_s: self.exclusion_interval,
             seed: self.seed,
         })
@@ -172,7 +165,6 @@ impl LoadArguments {
 impl ScheduleArguments {
     fn build_options(&self, is_traced: bool) -> ScheduleOptions {
         ScheduleOptions {
-            hub_count: self.hubs,
             voter_count: self.voters,
             plan_seed: self.plan_seed,
             is_traced,

@@ -75,7 +75,7 @@ impl MessageGroup {
             _ => false,
         };
         match (MessageKind::from_message(message), is_commit) {
-            (Proposal | Cut | ChildCut | PullResponse, _) => Self::Proposal,
+            (Proposal | Cut | PullResponse, _) => Self::Proposal,
             (PrepareVote, _) | (Aggregate, false) => Self::PrepareVote,
             (CommitVote, _) | (Aggregate, true) => Self::CommitVote,
             (Certificate, false) => Self::PrepareCertificate,

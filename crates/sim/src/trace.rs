@@ -152,9 +152,6 @@ pub fn describe_message(message: &Message) -> String {
         Message::Chunks(chunks) => {
             format!("Chunks {} {}+{}", abbreviate(chunks.id.hash), chunks.offset, chunks.bytes.len())
         }
-        Message::ChildCut(child_cut) => {
-            format!("Child{}", describe_message(&Message::Cut(child_cut.cut.clone())))
-        }
         Message::Status(status) => {
             let describe_lane = |lane: &LaneStatus| {
                 format!(
@@ -196,7 +193,6 @@ pub fn describe_message(message: &Message) -> String {
         | Message::RepairRequest(_)
         | Message::RepairResponse { .. }
         | Message::Site(_)
-        | Message::Overlay(_)
         | Message::LeaderStatement(_)
         | Message::HealthReport { .. } => format!("{:.200}", format!("{message:?}")),
     }

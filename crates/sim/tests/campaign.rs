@@ -36,14 +36,6 @@ fn random_schedules_keep_every_promise() {
 }
 
 #[test]
-fn schedules_with_trees_keep_every_promise() {
-    let schedule = ScheduleOptions { voter_count: Some(13), hub_count: Some(4), ..build_options() };
-    let options = CampaignOptions { seeds: 0..20, thread_count: 2, max_failure_count: 20, schedule };
-    let failures = run_campaign(&options, |_, _| {}).failures;
-    assert!(failures.is_empty(), "{failures:?}");
-}
-
-#[test]
 fn a_seed_determines_the_whole_run() {
     let run_seeds = || (1_000..1_020).map(|seed| run_schedule(seed, &build_options())).collect::<Vec<_>>();
     // Another thread has other caches, and other seeds for its hash tables.

@@ -211,7 +211,7 @@ fn describe_damage(
     let evaluator = Evaluator::new(options).unwrap();
     let mut paths =
         Vec::from_iter(fs::read_dir(STRATEGY_DIRECTORY).unwrap().map(|entry| entry.unwrap().path()));
-    paths.retain(|path| path.is_file() && is_selected(path.file_stem().unwrap().to_str().unwrap()));
+    paths.retain(|path| is_selected(path.file_stem().unwrap().to_str().unwrap()));
     assert!(!paths.is_empty());
     let find_damage = |path: &PathBuf| {
         let (impact, report) = evaluator.run_strategy(&read_strategy(path, 4)).unwrap();

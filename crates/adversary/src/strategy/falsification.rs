@@ -82,7 +82,6 @@ pub fn falsify_field(message: &mut Message, field: Field, value: FalseValue) {
 pub fn truncate_message(message: &mut Message) {
     match message {
         Message::Cut(cut) => _ = Arc::make_mut(cut).ranges.pop(),
-        Message::ChildCut(child_cut) => _ = Arc::make_mut(&mut Arc::make_mut(child_cut).cut).ranges.pop(),
         Message::Acknowledgments(acknowledgments) => _ = Arc::make_mut(acknowledgments).ranges.pop(),
         Message::Handoff { batches, .. } => _ = batches.pop(),
         Message::Staging(message) => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridel_replica::{Message, Now, OverlayMessage, Proposal, Routed, SignedTable, Work};
+use meridel_replica::{Message, Now, Proposal, Routed, Work};
 use meridel_types::{AggregateSignature, BankId, MultiSignature};
 use rand::RngExt;
 
@@ -145,11 +145,6 @@ impl StrategyInterceptor {
                     (signature, forged) => *signature = forged,
                 }
             }
-            (Filter::Promote, Message::Overlay(message)) => {
-                if let OverlayMessage::Table(table) = &mut **message {
-                    self.promote_coalition(Arc::make_mut(table));
-                }
-            }
             (Filter::Forge, Message::Timeout(timeout)) => {
                 timeout.signature = context.voting_key.sign(&context.chain_id)
             }
@@ -161,27 +156,6 @@ impl StrategyInterceptor {
             (Filter::Distort, message) => self.distorter.mutate_message(message),
             _ => {}
         }
-    }
-
-    fn promote_coalition(&self, SignedTable { version, trees, signature }: &mut SignedTable) {
-        let (observer, context) = (&self.observer, &self.synthesizer.context);
-        if !observer.is_leader_of(version.epoch, version.view) {
-            return;
-        }
-        let is_honest = |voter: &u16| {
-            observer
-                .voters
-                .get(usize::from(*voter))
-                .is_none_or(|bank| !observer.coalition.contains_bank(*bank))
-        };
-        let mut voters = trees.concat();
-        voters.sort_by_key(|voter| (is_honest(voter), *voter));
-        let tree_count = trees.len();
-        for (index, tree) in trees.iter_mut().enumerate() {
-            *tree = voters.iter().copied().skip(index).step_by(tree_count).collect();
-        }
-        *signature =
-            context.transport_key.sign(&SignedTable::compute_digest(context.chain_id, *version, trees));
     }
 
     pub(super) fn is_own_block(&self, proposal: &Proposal) -> bool {

@@ -89,7 +89,7 @@ impl<R: Rng> Generator<'_, R> {
 
     fn draw_condition(&mut self) -> Condition {
         use Condition::*;
-        self.choose_or_default(&[Leading, Following, FaultyLeader, HonestLeader, Parent])
+        self.choose_or_default(&[Leading, Following, FaultyLeader, HonestLeader, Relaying])
     }
 
     fn draw_window(&mut self) -> Window {
@@ -134,7 +134,7 @@ impl<R: Rng> Generator<'_, R> {
             }
             7 => Filter::Repeat { count: self.draw_count() },
             8 => Filter::Pad { bytes: self.draw_bytes() },
-            9 => self.choose_value(&[Filter::Truncate, Filter::Reverse, Filter::Promote]),
+            9 => self.choose_value(&[Filter::Truncate, Filter::Reverse]),
             10 => Filter::Claim(self.draw_claim()),
             11 => Filter::Forge,
             12 => Filter::Distort,
@@ -169,7 +169,7 @@ impl<R: Rng> Generator<'_, R> {
         let (view_offset, claim, bytes) = (self.draw_offset(), self.draw_claim(), self.draw_bytes());
         let voter_index = self.0.random_range(0..1000);
         let work = self.choose_value(WorkKind::VARIANTS);
-        match self.0.random_range(0..32) {
+        match self.0.random_range(0..31) {
             0 => Template::Proposal { bytes },
             1 => {
                 Template::Vote { view_offset, height_offset: self.draw_offset(), is_commit: self.0.random() }
@@ -193,7 +193,6 @@ impl<R: Rng> Generator<'_, R> {
             19 | 20 => Template::Replay(self.draw_kind()),
             21 | 22 => Template::Forward { work, bytes, is_overdue: self.0.random() },
             23..=25 => Template::Handoff { work, bytes },
-            31 => Template::Blame,
             30 => Template::LeaderReport { view_offset },
             _ => Template::LaneData {
                 work,
@@ -206,10 +205,7 @@ impl<R: Rng> Generator<'_, R> {
     fn draw_action(&mut self) -> Action {
         let action = match self.0.random_range(0..5) {
             0 => Action::Incoming { kind: self.draw_kind(), filter: self.draw_filter() },
-            1 | 2 => match (self.draw_kind(), self.draw_filter()) {
-                (_, filter @ Filter::Promote) => Action::Outgoing { kind: MessageKind::Table, filter },
-                (kind, filter) => Action::Outgoing { kind, filter },
-            },
+            1 | 2 => Action::Outgoing { kind: self.draw_kind(), filter: self.draw_filter() },
             _ => Action::Send {
                 trigger: self.draw_trigger(),
                 message: self.draw_template(),
@@ -313,9 +309,8 @@ impl Action {
                 Filter::Pad { .. } => matches!(kind, Proposal | Forward | OverdueForward),
                 Filter::Falsify { field, .. } => field.is_in_kind(kind),
                 Filter::Reverse => kind == PullResponse,
-                Filter::Promote => kind == Table,
                 Filter::Truncate => {
-                    matches!(kind, Proposal | ChildCut | Acknowledgments | Handoff | PullResponse)
+                    matches!(kind, Proposal | Acknowledgments | Handoff | PullResponse)
                 }
                 Filter::Claim(_) => matches!(kind, Any | Ping | Pong),
                 Filter::Forge => {

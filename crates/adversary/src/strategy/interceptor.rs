@@ -183,7 +183,7 @@ impl StrategyInterceptor {
         let (owner, recipient) =
             (observer.voters.iter().position(|bank| *bank == observer.bank), observer.find_leader(0));
         if let Some(owner) = owner.filter(|_| is_first_version && recipient != observer.bank) {
-            output.push(Routed::Outgoing { recipient, message: writer.build_acknowledgments(owner as u16) });
+            output.push(Routed::Outgoing { recipient, message: writer.build_acknowledgments(owner as u8) });
         }
     }
 

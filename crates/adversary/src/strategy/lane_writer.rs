@@ -47,7 +47,7 @@ impl LaneWriter {
     }
 
     /// The replica does not hold this lane, so a quorum would otherwise lack the owner.
-    pub fn build_acknowledgments(&self, owner: u16) -> Message {
+    pub fn build_acknowledgments(&self, owner: u8) -> Message {
         let salt = [0; 16];
         let checksum = compute_checksum(&self.hash, &salt);
         let range = LaneRange {

@@ -12,7 +12,7 @@ mod synthesis;
 use std::{fmt, num::NonZero};
 
 use meridel_consensus::LeaderSchedule;
-use meridel_replica::{Message, OverlayMessage};
+use meridel_replica::Message;
 use meridel_types::{BankId, Genesis, RuleSet, StatementKind};
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,7 @@ pub struct Placement {
     /// chosen its members for the current order, which is the worst case.
     #[serde(default)]
     pub rotation_offset: u16,
-    /// `first_offset` and `stride` count from the leader on in the order of the members, whose first are the hubs.
+    /// `first_offset` and `stride` count from the leader on in the order of the members, whose first are the preferred relays.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_by_member: bool,
 }
@@ -103,8 +103,8 @@ pub enum Condition {
     Following,
     FaultyLeader,
     HonestLeader,
-    /// The member is a hub or has children, and does not lead.
-    Parent,
+    /// The member collects the votes of others as a relay.
+    Relaying,
 }
 
 /// The times at which a rule applies.
@@ -197,8 +197,6 @@ pub enum Filter {
     Claim(Claim),
     /// Replaces the signature of a vote, an aggregate, a timeout or a pulled batch with an invalid one.
     Forge,
-    /// Makes the coalition the hubs and parents of an own table, and signs again.
-    Promote,
     /// Gives fields extreme values, and signs again.
     Distort,
 }
@@ -299,8 +297,6 @@ pub enum Template {
     LeaderReport {
         view_offset: i16,
     },
-    /// Blames a random member for lost batches.
-    Blame,
     /// The start of a large message that never ends.
     Fragment,
     /// A claim to be near the voter with this index.
@@ -368,7 +364,7 @@ pub enum Claim {
 }
 
 /// A message in a relay request has the kind of its content, and also the kind `Relay`.
-/// A cut also has the kind `Proposal`, and a child's cut also the kind `Cut`.
+/// A cut also has the kind `Proposal`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::VariantArray)]
 #[serde(rename_all = "snake_case")]
 #[derive(strum::IntoStaticStr)]
@@ -412,12 +408,6 @@ pub enum MessageKind {
     RepairResponse,
     HealthReport,
     Staging,
-    ChildCut,
-    Table,
-    TreeReport,
-    BlockRequest,
-    Fallback,
-    Blame,
 }
 
 impl MessageKind {
@@ -425,13 +415,6 @@ impl MessageKind {
         match message {
             Message::Proposal(_) | Message::StagedProposal(_) => Self::Proposal,
             Message::Staging(_) => Self::Staging,
-            Message::Overlay(message) => match **message {
-                OverlayMessage::Table(_) => Self::Table,
-                OverlayMessage::Report(_) => Self::TreeReport,
-                OverlayMessage::BlockRequest { .. } => Self::BlockRequest,
-                OverlayMessage::Fallback { .. } => Self::Fallback,
-                OverlayMessage::Blame(_) => Self::Blame,
-            },
             Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => Self::CommitVote,
             Message::Vote(_) => Self::PrepareVote,
             Message::Aggregate(_) => Self::Aggregate,
@@ -457,7 +440,6 @@ impl MessageKind {
             Message::Fragment(_) => Self::Fragment,
             Message::Site(_) => Self::Site,
             Message::Cut(_) | Message::CutPreview(_) => Self::Cut,
-            Message::ChildCut(_) => Self::ChildCut,
             Message::Status(_)
             | Message::LinkProbe(_)
             | Message::UtilizationRequest
@@ -478,7 +460,6 @@ impl MessageKind {
         match (self, message) {
             (Self::Any, _)
             | (Self::Proposal, Message::Cut(_))
-            | (Self::Cut, Message::ChildCut(_))
             | (Self::Relay, Message::Relay(_))
             | (Self::Forward, Message::Forward { .. }) => true,
             _ => self == Self::from_message(message),

@@ -39,8 +39,8 @@ pub struct Observer {
     pub own_status: Option<Status>,
     /// By owner. `None` if no rule needs batches, because decoding them takes time.
     lane_readers: Option<BTreeMap<(BankId, SizeClass), LaneReader>>,
-    /// The replica has sent an aggregate or a child's cut, and no single vote since.
-    is_parent: bool,
+    /// The replica has sent an aggregate, and no single vote since.
+    is_relaying: bool,
     pub old_batches: Vec<SignedBatch>,
     pub recent_batches: VecDeque<SignedBatch>,
 }
@@ -64,7 +64,7 @@ impl Observer {
             recent_cuts: VecDeque::new(),
             own_status: None,
             lane_readers: needs_batches.then(BTreeMap::new),
-            is_parent: false,
+            is_relaying: false,
             old_batches: Vec::new(),
             recent_batches: VecDeque::new(),
         }
@@ -117,8 +117,8 @@ impl Observer {
             Message::Cut(cut) if self.recent_cuts.back().is_none_or(|last| !Arc::ptr_eq(last, cut)) => {
                 push_bounded(&mut self.recent_cuts, Arc::clone(cut))
             }
-            Message::Aggregate(_) | Message::ChildCut(_) if sender == self.bank => self.is_parent = true,
-            Message::Vote(_) if sender == self.bank => self.is_parent = false,
+            Message::Aggregate(_) if sender == self.bank => self.is_relaying = true,
+            Message::Vote(_) if sender == self.bank => self.is_relaying = false,
             Message::Status(status) if sender == self.bank => self.own_status = Some(**status),
             Message::LaneData(data) if sender != self.bank => {
                 if let Some(readers) = &mut self.lane_readers {
@@ -218,7 +218,7 @@ impl Observer {
             Condition::Following => leader != self.bank,
             Condition::FaultyLeader => faulty_voters.contains(&leader),
             Condition::HonestLeader => !faulty_voters.contains(&leader),
-            Condition::Parent => self.is_parent && leader != self.bank,
+            Condition::Relaying => self.is_relaying && leader != self.bank,
         };
         let view_age_ms = (now.monotonic_us - self.view_start_us) / 1000;
         let is_in_window = match rule.window {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use meridel_replica::{
-    Acknowledgments, EntryRequest, Fragment, LaneRange, Message, Now, OverlayMessage, Proposal, PullRequest,
-    Relay, Relayed, SnapshotRequest, Status, SyncRequest, Timeout, Work,
+    Acknowledgments, EntryRequest, Fragment, LaneRange, Message, Now, Proposal, PullRequest, Relay, Relayed,
+    SnapshotRequest, Status, SyncRequest, Timeout, Work,
 };
 use meridel_types::{
     Accusation, Batch, Hash, Header, Item, MAX_AMOUNT, MAX_TRANSFER_COUNT, Nonce, Payload, SecretKey,
@@ -230,7 +230,6 @@ impl Synthesizer {
                 is_last: false,
                 bytes: vec![0; FRAGMENT_BYTES],
             })),
-            Template::Blame => OverlayMessage::Blame(self.context.choose_peer()).into(),
             Template::Site { voter_index } => Message::Site(Some(get_voter(voter_index))),
             Template::LeaderStatement => {
                 let Header { view, height, .. } = observer.newest_proposal.as_ref()?.header;

@@ -109,8 +109,7 @@ impl<S: Store> Replica<S> {
 
     /// Without lanes, batches wait unverified until this node leads, in case its view is about to begin.
     pub(crate) fn handle_handoff(&mut self, sender: BankId, batches: &[SignedBatch]) -> Disposition {
-        // The table that makes this node a hub may still be on its way.
-        if (!self.has_lanes() && !self.is_leader()) || (self.lanes.is_active() && !self.owns_lanes()) {
+        if !self.has_lanes() && !self.is_leader() {
             return Disposition::Deferred;
         }
         if self.lanes.is_active() {
@@ -181,7 +180,7 @@ impl<S: Store> Replica<S> {
                 !is_banned(bank)
                     && match self.has_lanes() {
                         // This node may have lost its vote since the handoff arrived.
-                        true => self.owns_lanes() && self.carrier.has_capacity(bank, class, now_us),
+                        true => self.lanes.is_active() && self.carrier.has_capacity(bank, class, now_us),
                         // The view may have ended since the handoff arrived.
                         false => {
                             self.is_leader()

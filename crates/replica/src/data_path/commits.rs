@@ -60,7 +60,6 @@ impl<S: Store> Replica<S> {
         for marker in &block.proposal.payload.read_markers {
             self.inline_work.remove_key(&compute_marker_key(marker));
         }
-        self.lanes.record_pulled_commit(&block.pulled_ranges);
         match &block.lanes {
             Some(lanes) => self.lanes.record_committed(&lanes.held_ranges),
             None => self.lanes.record_unknown_commit(),

@@ -34,17 +34,11 @@ const MAX_FEED_EPOCH_COUNT: u64 = 8;
 
 impl<S: Store> Replica<S> {
     pub(crate) fn handle_cut(&mut self, sender: BankId, cut: &Arc<Cut>) -> Fallible<Disposition> {
-        // Nothing signs the ranges, so only the leader's own copy counts, or a child's from its parent.
-        if sender != self.epoch.find_leader(cut.proposal.header.view) {
-            return Ok(Disposition::Done);
-        }
-        self.accept_cut(sender, cut)
-    }
-
-    pub(crate) fn accept_cut(&mut self, sender: BankId, cut: &Arc<Cut>) -> Fallible<Disposition> {
         let (proposal, header) = (&cut.proposal, &cut.proposal.header);
         let (key, root_height) = (compute_block_key(header), self.chain.root.get_rank().height);
-        if self.pulls.has_cut(key)
+        // Nothing signs the ranges, so only the leader's own copy counts.
+        if sender != self.epoch.find_leader(header.view)
+            || self.pulls.has_cut(key)
             || self.is_obsolete(sender, proposal)
             // The tally, which rejects other repetitions, lacks the blocks that a start has replayed.
             || self.chain.find_block(key).is_some()
@@ -100,10 +94,7 @@ impl<S: Store> Replica<S> {
         let Proposal { header, payload: inline, .. } = &cut.proposal;
         let parent = queued_parent.or_else(|| Some(*self.chain.find_state(get_parent_key(header))?.0));
         if !parent.is_some_and(|parent| self.is_cut_well_formed(&cut, &parent, justification.is_some())) {
-            match self.pulls.is_cut_relayed(key) {
-                true => self.pulls.require_whole_block(key),
-                false => self.reject_block(self.epoch.find_leader(header.view), header),
-            }
+            self.reject_block(self.epoch.find_leader(header.view), header);
             return Ok(true);
         }
         if let Some(block) = self.previews.take_block(&cut).filter(|_| queued_parent.is_none()) {
@@ -174,7 +165,6 @@ impl<S: Store> Replica<S> {
         } else if commitment != header.ledger {
             self.reject_block(self.epoch.find_leader(header.view), header);
         } else {
-            self.send_child_cut(cut, &contents);
             let proposal =
                 Proposal { payload, justification: cut.proposal.justification.clone(), ..cut.proposal };
             self.store_assembled_block(&Arc::new(proposal), justification, executed, skips, contents)?;
@@ -266,9 +256,6 @@ impl<S: Store> Replica<S> {
             requests.into_iter().filter(|(source, _)| *source != self.config.bank).collect::<Vec<_>>()
         {
             self.count_event(if request.ranges.is_empty() { "block_pulls" } else { "range_pulls" });
-            // A parent supplies the cut and the small ranges, but the owner of a large one can withhold that.
-            let is_small = request.ranges.iter().all(|range| range.lane.class == crate::SizeClass::Small);
-            self.send_blame(self.overlay.get_parent().filter(|_| is_small));
             self.send_to(source, Message::PullRequest(Box::new(request)));
         }
         deadline_us

@@ -25,7 +25,7 @@ const MAX_BATCH_DELAY_US: u64 = 1_000_000;
 /// A voter forwards a watched batch only this long after it was due. The origin has sent the leader a copy, and
 /// those of all voters at once would fill a slow link.
 const WATCH_DELAY_US: u64 = 150_000;
-/// In a large cluster, an origin pauses for this many times a batch's delay after it has sent that to every voter.
+/// Without lanes, an origin pauses for this many times a batch's delay after it has sent that to every voter.
 /// All origins do so at once in a stall, and must leave the links free for the next view.
 const BROADCAST_DELAY_COUNT: u64 = 8;
 /// A voter repeats about this many items at once: its own, and one watched of each kind.
@@ -74,8 +74,8 @@ pub(crate) struct InlineWork {
     proof_count: usize,
     byte_count: usize,
     voter_count: usize,
-    is_large: bool,
-    /// Only these watched items are forwarded and timed: one proof or motion and, in a large cluster, one batch. A stall
+    is_without_lanes: bool,
+    /// Only these watched items are forwarded and timed: one proof or motion and, without lanes, one batch. A stall
     /// makes every member's work overdue, and n copies from each of n voters would end the next view too.
     watched_sequences: [Option<u64>; 2],
     /// An own motion is forwarded and timed only up to this sequence number. More than one block takes would fill
@@ -136,19 +136,18 @@ impl InlineWork {
         self.voter_count = voter_count;
     }
 
-    /// In a large cluster, the copies of all voters are limited further.
-    pub fn set_large(&mut self, is_large: bool) {
-        self.is_large = is_large;
+    pub fn set_lanes(&mut self, has_lanes: bool) {
+        self.is_without_lanes = !has_lanes;
     }
 
     /// Returns a predicate for the elements, by sequence number, that do not wait for their turn to be watched.
     fn build_turn_filter(&self) -> impl Fn(u64, &Element) -> bool + use<> {
-        let (is_large, sequences) = (self.is_large, self.watched_sequences);
+        let (has_lanes, sequences) = (!self.is_without_lanes, self.watched_sequences);
         let last_motion_sequence = self.last_motion_sequence;
         move |sequence, element| match element.is_own_motion() {
             true => sequence <= last_motion_sequence,
             false => {
-                (!is_large && element.is_batch())
+                (has_lanes && element.is_batch())
                     || !element.is_watched_item()
                     || sequences.contains(&Some(sequence))
             }
@@ -179,7 +178,7 @@ impl InlineWork {
 
     /// Starts the timer of the oldest watched item of each kind when its turn begins.
     fn advance_watched_items(&mut self, now_us: u64) {
-        for is_batch in [false, true].into_iter().filter(|is_batch| self.is_large || !is_batch) {
+        for is_batch in [false, true].into_iter().filter(|is_batch| self.is_without_lanes || !is_batch) {
             let mut watched = self.elements.iter_mut().filter(|(_, element)| element.is_watched_item());
             if let Some((&sequence, element)) = watched.find(|(_, element)| element.is_batch() == is_batch)
                 && self.watched_sequences[usize::from(is_batch)].replace(sequence) != Some(sequence)
@@ -367,8 +366,8 @@ impl InlineWork {
         let has_turn = self.build_turn_filter();
         let is_due = |element: &&mut Element| {
             let first_us = if element.is_watched_batch() { element.due_us + WATCH_DELAY_US } else { 0 };
-            // In a large cluster, the repetitions of all voters could leave the leader's link no room for votes.
-            let delay_us = match self.is_large {
+            // Without lanes, the repetitions of all voters could leave the leader's link no room for votes.
+            let delay_us = match self.is_without_lanes {
                 true => REPETITION_DELAY_COUNT * compute_copy_time_us(&element.work, self.voter_count),
                 false => compute_delay_us(&element.work, self.voter_count),
             };
@@ -464,12 +463,12 @@ impl InlineWork {
             self.next_broadcast_us = now_us + timeout_us;
         }
         let delay_us: u64 = work.iter().map(|work| compute_delay_us(work, self.voter_count)).sum();
-        if self.is_large && delay_us > 0 {
+        if self.is_without_lanes && delay_us > 0 {
             self.next_batch_broadcast_us = now_us + BROADCAST_DELAY_COUNT * delay_us;
         }
         let mut governance =
             work.iter().filter(|work| matches!(work, Work::Item(Item::Proof(_) | Item::Motion(_))));
-        if let Some(item) = governance.next().filter(|_| self.is_large) {
+        if let Some(item) = governance.next().filter(|_| self.is_without_lanes) {
             self.next_governance_broadcast_us = now_us + compute_copy_time_us(item, self.voter_count);
         }
         work

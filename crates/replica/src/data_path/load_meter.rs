@@ -19,8 +19,6 @@ const ALLOWANCE_US: u64 = 150_000;
 const SLOW_ORIGIN_BYTES: u64 = 512 << 10;
 const USUAL_ROUND_TRIP_US: u64 = 40_000;
 const MAX_EXCESS_ROUND_TRIP_US: u64 = 120_000;
-/// A leaf has no small lane, and its site has few hubs.
-const MIN_HUB_ALLOWANCE_BYTES: u64 = 24 << 10;
 pub(crate) const MIN_OPTIMISTIC_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,14 +70,12 @@ impl LoadMeter {
     }
 
     pub fn compute_limits(&self, quorums: Quorums) -> LoadLimits {
-        let compute_lane_bytes =
-            |duration_us| self.compute_bytes(duration_us) / quorums.count_owners() as u64;
+        let compute_lane_bytes = |duration_us| self.compute_bytes(duration_us) / quorums.voter_count as u64;
         LoadLimits {
             max_credit_bytes: quorums.compute_max_credit_bytes(self.compute_bytes(CREDIT_US)),
             optimistic_bytes: MIN_OPTIMISTIC_BYTES.max(compute_lane_bytes(OPTIMISTIC_US)),
             origin_bytes: self.compute_bytes(ORIGIN_US).saturating_sub(SLOW_ORIGIN_BYTES),
-            allowance_bytes: compute_lane_bytes(ALLOWANCE_US)
-                .max(quorums.hub_count.map_or(0, |_| MIN_HUB_ALLOWANCE_BYTES)),
+            allowance_bytes: compute_lane_bytes(ALLOWANCE_US),
             are_links_fast: self.compute_bytes(ORIGIN_US) > SLOW_ORIGIN_BYTES,
             idle_window_bytes: 0,
         }
@@ -107,7 +103,7 @@ mod tests {
 
     #[test]
     fn only_a_high_rate_raises_the_credit_and_the_optimistic_range() {
-        let quorums = Quorums { voter_count: 31, quorum: 24, fault_bound: 7, hub_count: None };
+        let quorums = Quorums { voter_count: 31, quorum: 24, fault_bound: 7 };
         // The MB a second, and the expected KiB of credit and of an optimistic range.
         for (rate, expected) in [(0, (264, 16)), (7, (264, 16)), (55, (693, 110)), (500, (1_057, 1_008))] {
             let meter = LoadMeter { peak_bytes: rate * AVERAGING_US, ..LoadMeter::default() };

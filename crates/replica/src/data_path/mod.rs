@@ -37,7 +37,7 @@ use crate::{
         carrier::{Carrier, SenderRole},
         lanes::{Cutter, Lanes, Quorums, VerificationResult},
         load_meter::{MIN_OPTIMISTIC_BYTES, compute_distance_bytes},
-        outbox::{NEAR_PENALTY_BYTES, Route},
+        outbox::Route,
         packets::Packet,
         pulls::Pulls,
         timing::Timing,
@@ -60,12 +60,8 @@ const HANDOFF_SPACING_PER_VOTER_US: u64 = 75;
 const LOCAL_PENALTY_BYTES: u64 = 512 << 10;
 /// The hop of one handoff delays every later batch of its chain, so a chain may prefer the own lane at any load.
 const CHAIN_PREFERENCE_BYTES: u64 = 128 << 10;
-/// With trees, a hub hands off once its own open batches exceed another lane by this much.
-const OWN_HUB_PREFERENCE_BYTES: u64 = 1 << 10;
 /// Ranks a carrier that stalls or withholds its lane behind a saturated one.
 const UNRELIABLE_PENALTY_BYTES: u64 = 4 << 20;
-/// With trees, the voters take turns at being asked about a large lane, or its owner would spend its link on that.
-const MAX_REMINDED_COUNT: usize = 64;
 const MAX_HANDOFF_BYTES: usize = 256 << 10;
 /// What an invalid batch costs its owner beyond its bytes, for the signature checks that find it.
 const REJECTION_COST_BYTES: u64 = 16 << 10;
@@ -89,65 +85,36 @@ impl<S: Store> Replica<S> {
 
     /// Runs at a start, in each new epoch, and when the data path changes. Origins place again what restarted lanes lose.
     pub(crate) fn restart_data_path(&mut self) {
-        let was_hub = self.owns_lanes();
-        self.rebuild_overlay();
-        let (table, has_lanes) = (self.overlay.get_table().clone(), self.has_lanes());
-        let quorums = Quorums { hub_count: table.count_hubs(), ..Quorums::from(&*self.epoch.membership) };
+        let (quorums, has_lanes) = (Quorums::from(&*self.epoch.membership), self.has_lanes());
         let (epoch, own_bank) = (self.epoch.membership.get_epoch(), self.config.bank);
         let own_index = self.find_voter(own_bank).filter(|_| has_lanes);
         let voter_map = self.continuity.enter_epoch(epoch, has_lanes && self.pacing.has_lanes());
         if let Some((voter_map, own_index)) =
             voter_map.as_ref().zip(own_index).filter(|_| self.lanes.is_active())
         {
-            self.lanes.enter_next_epoch(quorums, table.clone(), own_index, voter_map);
-            self.cutter.enter_next_epoch(voter_map);
+            self.lanes.enter_next_epoch(quorums, own_index, voter_map);
+            self.cutter.enter_next_epoch(quorums, voter_map);
             // The replies show at once which voters have restarted their lanes.
-            self.has_taken_lane_data &= !self.owns_lanes();
+            self.has_taken_lane_data = false;
             self.count_event("continued_lanes");
         } else {
             let seed = Hash::digest_parts(&[&self.generate_nonce().0]);
-            self.lanes = Lanes::new(epoch, quorums, table.clone(), own_index, seed);
-            (self.cutter, self.carrier) = (Cutter::default(), Carrier::default());
+            self.lanes = Lanes::new(epoch, quorums, own_index, seed);
+            (self.cutter, self.carrier) = (Cutter::new(&self.lanes), Carrier::default());
         }
-        self.lanes.set_table(table, self.now.monotonic_us);
         self.pulls = Pulls::new(quorums);
         self.pulls
             .set_owners((0..quorums.voter_count).map(|voter| self.epoch.get_bank(voter as _)).collect());
         self.pacing.enter_epoch(quorums, has_lanes);
         self.inline_work.set_voter_count(quorums.voter_count);
-        self.inline_work.set_large(!has_lanes || self.overlay.has_trees());
-        self.carrier.set_voter_count(quorums.count_owners());
-        self.connect_hubs(was_hub);
+        self.inline_work.set_lanes(has_lanes);
+        self.carrier.set_voter_count(quorums.voter_count);
+        self.outbox.enter_epoch(self.lanes.is_active(), quorums.fault_bound);
         let is_lost = |carrier| voter_map.is_none() || self.epoch.membership.find_index(carrier).is_none();
+        self.packets.set_voters(&self.epoch.other_voters, own_bank);
         self.packets.drop_handoffs(is_lost);
         self.packets.expedite_packets();
         self.outbox.repeat_placements(is_lost, self.now.monotonic_us);
-    }
-
-    /// Runs after the lanes have got a new table. Origins place again what a former hub has carried.
-    pub(crate) fn connect_hubs(&mut self, was_hub: bool) {
-        let is_demoted = was_hub && !self.owns_lanes();
-        let (table, membership) = (self.overlay.get_table(), &self.epoch.membership);
-        let quorums = Quorums { hub_count: table.count_hubs(), ..Quorums::from(&**membership) };
-        self.cutter.set_lanes(&self.lanes);
-        self.outbox.enter_epoch(self.owns_lanes(), quorums.count_faulty_owners());
-        self.packets.set_voters(self.overlay.get_other_hubs(&self.epoch.other_voters), self.config.bank);
-        if table.has_trees() {
-            let is_lost = |carrier| match carrier == self.config.bank {
-                true => is_demoted,
-                false => membership.find_index(carrier).is_some_and(|voter| !table.is_hub(voter.into())),
-            };
-            self.packets.drop_handoffs(is_lost);
-            self.outbox.repeat_placements(is_lost, self.now.monotonic_us);
-            if is_demoted {
-                self.carrier = Carrier::default();
-            }
-            self.carrier.set_voter_count(quorums.count_owners());
-        }
-    }
-
-    pub(crate) fn owns_lanes(&self) -> bool {
-        self.lanes.is_active() && self.overlay.get_parent().is_none()
     }
 
     /// Returns true for a message of an earlier epoch that concerns lanes which have continued.
@@ -183,7 +150,7 @@ impl<S: Store> Replica<S> {
         self.lanes.restart_timers();
         self.outbox.enter_view(now_us);
         self.enter_staging_view();
-        if self.has_acknowledgments() && !self.is_leader() {
+        if self.lanes.is_active() && !self.is_leader() {
             self.packets.schedule_packet(self.view.leader, now_us);
         } else if !self.has_lanes() {
             self.carrier = Carrier::default();
@@ -237,21 +204,13 @@ impl<S: Store> Replica<S> {
         }
         if let Some(voter) = self.find_voter(sender) {
             self.lanes.record_status(voter, status, now_us);
-            // A leaf gets no later status, so this one must cover the handoffs that were placed as their packet left.
-            let covered_us = status.echo_us.saturating_add(self.overlay.get_parent().is_some().into());
-            self.outbox.record_status(sender, status.lanes.unwrap_or_default(), covered_us, now_us);
+            self.outbox.record_status(sender, status.lanes.unwrap_or_default(), status.echo_us, now_us);
         }
     }
 
     pub(crate) fn handle_lane_data(&mut self, sender: BankId, data: &LaneData) {
         self.schedule_spaced_packet(sender);
         let Some(owner) = self.find_voter(sender) else { return };
-        if data.class == SizeClass::Large
-            && self.takes_lane_data()
-            && self.lanes.try_add_leaf(owner, self.now.monotonic_us)
-        {
-            self.cutter.set_lanes(&self.lanes);
-        }
         let had_unused_batch = self.lanes.has_unused_batch(LaneId::new(owner, data.class));
         let (new_bytes, mut dropped_bytes) = match self.takes_lane_data() {
             true => self.lanes.receive_data(owner, data, self.now.monotonic_us),
@@ -327,14 +286,9 @@ impl<S: Store> Replica<S> {
         next_leader.unwrap_or_else(|| self.epoch.find_leader(view))
     }
 
-    /// A leaf acknowledges only large batches, which are rare.
-    fn has_acknowledgments(&self) -> bool {
-        self.owns_lanes() || self.lanes.has_unordered_batches()
-    }
-
     pub(crate) fn schedule_acknowledgments(&mut self) {
         let leader = self.get_acknowledged_leader();
-        if self.has_acknowledgments() && leader != self.config.bank {
+        if self.lanes.is_active() && leader != self.config.bank {
             self.schedule_spaced_packet(leader);
         }
     }
@@ -371,22 +325,17 @@ impl<S: Store> Replica<S> {
                     .then(|| self.outbox.build_leader_route(leader, class, block_bytes, timing.now_us)),
             );
         }
-        let mut routes = Vec::with_capacity(self.get_other_hubs().len() + 1);
-        // With trees a hub's uplink also feeds its children, so a busy hub spreads its batches like a leaf.
-        let is_spread = self.overlay.has_trees() && class == SizeClass::Small;
-        if self.owns_lanes() || (class == SizeClass::Large && self.lanes.is_active()) {
+        let mut routes = Vec::with_capacity(self.epoch.membership.get_voter_count());
+        if self.lanes.is_active() {
             let (grant_bytes, is_saturated) =
                 (self.compute_grant_bytes(own_bank, class), self.is_lane_saturated(class));
             // A lane with capacity takes a batch before the next is placed.
             let grant_bytes =
                 if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes(class)) };
-            let mut route = self.outbox.build_own_route(class, grant_bytes, is_saturated);
-            route.cost_bytes += u64::from(is_spread) * (NEAR_PENALTY_BYTES - OWN_HUB_PREFERENCE_BYTES);
-            routes.push(route);
+            routes.push(self.outbox.build_own_route(class, grant_bytes, is_saturated));
         }
         let limits = self.pacing.compute_limits();
         let penalty_bytes = match (self.peers.is_wide_area(), class) {
-            _ if is_spread => 0,
             (false, _) => LOCAL_PENALTY_BYTES,
             (true, SizeClass::Small) => {
                 let distance_bytes = compute_distance_bytes(timing.round_trip_us);
@@ -398,29 +347,17 @@ impl<S: Store> Replica<S> {
         // Lanes grow with the load, and so does the difference in bytes that outweighs a hop between sites.
         let far_penalty_bytes = limits.optimistic_bytes - MIN_OPTIMISTIC_BYTES;
         // The first of equal routes is chosen, and all origins start to hand off small batches at the same time.
-        let (own_index, hubs) =
-            (self.find_voter(own_bank), self.overlay.get_other_hubs(&self.epoch.other_voters));
-        let first_index = match (own_index, class) {
-            (Some(index), SizeClass::Small) if self.overlay.has_trees() => {
-                let near = Vec::from_iter((0..hubs.len()).filter(|index| self.peers.is_near(hubs[*index])));
-                // Sites can take turns at the voter indexes, so the index itself would select few of the near hubs.
-                let turn = index.wrapping_mul(0x9e37_79b9) >> 16;
-                near.get(turn % near.len().max(1)).copied().unwrap_or(0)
-            }
-            (Some(index), SizeClass::Small) => index,
-            _ => 0,
-        };
-        for &bank in hubs[first_index..].iter().chain(&hubs[..first_index]) {
+        let first_index = self.find_voter(own_bank).filter(|_| class == SizeClass::Small).unwrap_or(0);
+        for voter in (first_index..self.epoch.membership.get_voter_count()).chain(0..first_index) {
+            let bank = self.epoch.get_bank(voter as _);
             // The lane of a proven liar ends with the epoch.
-            if let Some(voter) = self.epoch.membership.find_index(bank).map(usize::from)
-                && self.peers.is_connected(bank)
+            if self.peers.is_connected(bank)
                 && !self.inline_work.has_proof(bank)
                 && !self.pacemaker.is_silent(bank)
             {
                 let lane = LaneId::new(voter, class);
-                // A leaf gets every small range from its parent, and only occasional packets from a hub.
-                let is_unreliable = self.overlay.get_parent().is_none()
-                    && (self.packets.is_stalling(bank, timing.now_us) || self.pulls.is_withheld(lane));
+                let is_unreliable =
+                    self.packets.is_stalling(bank, timing.now_us) || self.pulls.is_withheld(lane);
                 let lane_bytes = self.lanes.count_unresolved_bytes(lane)
                     + penalty_bytes
                     + u64::from(is_unreliable) * UNRELIABLE_PENALTY_BYTES
@@ -455,7 +392,8 @@ impl<S: Store> Replica<S> {
     /// Returns the owners whose data could reach the leader alone. Waiting for all of many would cost more than it saves.
     pub(crate) fn list_stalling_owners(&self) -> Vec<usize> {
         let stalled = self
-            .get_other_hubs()
+            .epoch
+            .other_voters
             .iter()
             .filter(|bank| self.packets.is_stalling(**bank, self.now.monotonic_us));
         let owners = Vec::from_iter(stalled.filter_map(|bank| self.find_voter(*bank)));
@@ -506,28 +444,15 @@ impl<S: Store> Replica<S> {
                 self.fill_own_lane(class);
             }
         }
-        // A hub's grant grows with commits, and a leaf learns that only from a reply.
-        if self.overlay.get_parent().is_some() && self.outbox.has_backlog(SizeClass::Small) {
-            let spacing_us = self.compute_spacing_us();
-            for bank in self.overlay.get_other_hubs(&[]).iter().filter(|bank| self.peers.is_near(**bank)) {
-                self.packets.request_reply(*bank, spacing_us);
-            }
-        }
     }
 
     fn schedule_lane_packets(&mut self) {
         let (spacing_us, leader) = (self.compute_spacing_us(), self.get_acknowledged_leader());
         let is_local = !self.peers.is_wide_area();
         let local_spacing_us = self.choose_block_interval_us() / LOCAL_LEADER_PACKETS_PER_BLOCK;
-        if self.overlay.has_trees() {
-            let leaders = [self.view.leader, leader].map(|bank| self.find_voter(bank));
-            self.lanes.set_leaders(leaders, self.now.monotonic_us);
-        }
         for voter in self.lanes.list_waiting_voters() {
             let bank = self.epoch.get_bank(voter as _);
             let spacing_us = match bank == leader {
-                // A hub's packets already fill its tunnel, and the leader's most of all.
-                _ if self.overlay.has_trees() => spacing_us,
                 true if is_local => local_spacing_us,
                 true if !self.peers.is_near(leader) => LEADER_SPACING_US,
                 // The owner's vote would carry them, but may itself wait for another owner's bytes.
@@ -544,25 +469,7 @@ impl<S: Store> Replica<S> {
         if has_started
             || (!self.chain.ledger.is_halted() && self.lanes.is_reminder_due(self.now.monotonic_us))
         {
-            let banks = match self.lanes.count_own_bytes(SizeClass::Large) {
-                0 if self.overlay.has_trees() => self.list_hubs_and_leader(leader),
-                // The replies would report little, and a leaf's link may be slow.
-                _ if !self.owns_lanes()
-                    && !has_started
-                    && self.lanes.should_skip_reminder(self.packets.get_median_queues_us().1) =>
-                {
-                    Vec::new()
-                }
-                _ if self.overlay.has_trees() => {
-                    let groups = self.epoch.other_voters.chunks(MAX_REMINDED_COUNT);
-                    let turn = self.lanes.take_reminder_turn(groups.len());
-                    let mut banks = Vec::from_iter(groups.skip(turn).take(1).flatten().copied());
-                    banks.extend(self.list_hubs_and_leader(leader).into_iter().filter(|_| self.owns_lanes()));
-                    banks
-                }
-                _ => self.epoch.other_voters.clone(),
-            };
-            banks.into_iter().for_each(|bank| self.packets.request_reply(bank, spacing_us));
+            self.epoch.other_voters.iter().for_each(|bank| self.packets.request_reply(*bank, spacing_us));
         }
     }
 
@@ -602,7 +509,7 @@ impl<S: Store> Replica<S> {
 
     /// On a local network, windows find their size within milliseconds.
     fn probe_link(&mut self) {
-        if self.takes_lane_data() && self.peers.is_wide_area() && !self.overlay.has_trees() {
+        if self.takes_lane_data() && self.peers.is_wide_area() {
             let (sent_us, timing) = (self.now.monotonic_us, self.get_timing());
             if self.has_waiting_work() || self.lanes.has_unordered_batches() || !self.forwarding.is_idle() {
                 self.pacing.get_prober_mut().record_work(&timing);

@@ -20,6 +20,8 @@ const IDLE_WINDOW_US: u64 = 40_000;
 const WITHHELD_CREDIT_FACTOR: u64 = 8;
 /// From this round trip on, waiting for each certificate costs more than overlapping blocks does.
 pub(crate) const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
+/// A block costs each node time in proportion to the voters. See journal/routing.md.
+pub(crate) const INTERVAL_PER_VOTER_US: u64 = 150;
 /// A commit vote then shares the packet of a later prepare vote.
 const BLOCKS_PER_PREPARE_TIME: u64 = 3;
 /// While most links have this queue, blocks get rarer until each voter's votes and status are a small part of one.
@@ -28,13 +30,6 @@ const EFFICIENT_BYTES_PER_VOTER: u64 = 1_800;
 /// In blocks for each 100 s.
 const MIN_BLOCK_RATE: u64 = 1_600;
 const MAX_BLOCK_RATE: u64 = 20_000;
-/// With trees the interval is this part of the prepare time beyond a round trip, up to a multiple of the least one.
-const TREE_INTERVAL_PERCENT: u64 = 66;
-/// Hubs whose packets wait in queues need longer, because their packets cost the same for any block.
-const TREE_QUEUE_FACTOR: u64 = 2;
-const TREE_INTERVALS_PER_TARGET: u64 = 2;
-const MAX_TREE_INTERVAL_FACTOR: u64 = 4;
-const MIN_TREE_INTERVAL_LIMIT_US: u64 = 60_000;
 const WIDE_AREA_DEPTH: u64 = 12;
 /// Overlapping small blocks on a local network costs more than it gains. Large ones overlap sending and executing.
 const LARGE_BLOCK_BYTES: usize = 96 << 10;
@@ -106,7 +101,7 @@ impl Pacing {
     pub fn compute_limits(&self) -> LoadLimits {
         let bytes_per_us = if self.prober.is_link_fast() { FAST_LINK_BYTES_PER_US } else { 0 };
         LoadLimits {
-            idle_window_bytes: bytes_per_us * IDLE_WINDOW_US / self.quorums.count_owners() as u64,
+            idle_window_bytes: bytes_per_us * IDLE_WINDOW_US / self.get_voter_count(),
             ..self.load.with_min_rate(bytes_per_us).compute_limits(self.quorums)
         }
     }
@@ -158,12 +153,7 @@ impl Pacing {
         if self.has_lanes {
             self.credit.mark_limiting();
             let queue_us = wait_us.saturating_sub(timing.round_trip_us);
-            // With trees a block's work at each level is no queue, and a longer interval shows that it has grown.
-            let work_us = self
-                .quorums
-                .hub_count
-                .map_or(0, |_| TREE_INTERVALS_PER_TARGET * self.choose_tree_interval_us(timing));
-            self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US + work_us);
+            self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US);
             let is_efficient =
                 self.smoothed_block_bytes >= EFFICIENT_BYTES_PER_VOTER * self.get_voter_count();
             let link_queue_us = match (is_efficient, self.is_congested) {
@@ -177,27 +167,10 @@ impl Pacing {
         }
     }
 
-    pub fn compute_min_interval_us(&self) -> u64 {
-        self.quorums.compute_min_interval_us()
-    }
-
-    /// A hub's work for each block does not fall with the load, and shows in the prepare time.
-    fn choose_tree_interval_us(&self, timing: &Timing) -> u64 {
-        let min_us = self.compute_min_interval_us();
-        let work_us = self.smoothed_prepare_us.saturating_sub(timing.round_trip_us);
-        // The smoothed queue follows only with certificates, which a sudden load delays.
-        let current_us = (timing.inbound_queue_us + timing.outbound_queue_us) / 2;
-        let queue_us = self.smoothed_link_queue_us.max(current_us).saturating_sub(TARGET_LINK_QUEUE_US);
-        let interval_us = min_us.max(work_us * TREE_INTERVAL_PERCENT / 100) + TREE_QUEUE_FACTOR * queue_us;
-        interval_us.min(MIN_TREE_INTERVAL_LIMIT_US.max(MAX_TREE_INTERVAL_FACTOR * min_us))
-    }
-
     /// Returns the least time between two blocks.
     pub fn choose_interval_us(&self, settings: &Settings, timing: &Timing) -> u64 {
-        let mut interval_us = self.compute_min_interval_us();
-        if self.quorums.hub_count.is_some() {
-            interval_us = self.choose_tree_interval_us(timing);
-        } else if self.has_lanes && timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US {
+        let mut interval_us = INTERVAL_PER_VOTER_US * self.get_voter_count();
+        if self.has_lanes && timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US {
             // Bursts lengthen the prepare time, so only a queue on the link may lengthen the interval much.
             let max_us = timing.inbound_queue_us.max(timing.round_trip_us / 2);
             let prepare_us = self.smoothed_prepare_us.max(timing.round_trip_us);
@@ -211,7 +184,6 @@ impl Pacing {
     /// Returns how many blocks may lack their prepare certificate.
     pub fn choose_depth(&self, settings: &Settings, timing: &Timing) -> u64 {
         let depth = match self.has_lanes {
-            true if self.quorums.hub_count.is_some() => WIDE_AREA_DEPTH,
             true if timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US => WIDE_AREA_DEPTH,
             true if self.last_block_bytes >= LARGE_BLOCK_BYTES => LARGE_BLOCK_DEPTH,
             _ => 1 + self.get_voter_count() / VOTERS_PER_OVERLAPPING_BLOCK,

@@ -51,12 +51,9 @@ struct MissingBlock {
     pulled: Vec<(LaneRange, Vec<SignedBatch>)>,
     /// The cut is absent, or its ranges have not given the block.
     needs_whole: bool,
-    /// A parent has sent the cut, and may have changed what the leader has not signed.
-    is_relayed: bool,
     /// The voters of the block that have not been asked.
     sources: Vec<BankId>,
-    /// The voters of the block. With trees, also the parents whose aggregates name it.
-    voters: Vec<BankId>,
+    vote_count: usize,
     /// When the cut had arrived, or a correct voter had voted.
     known_us: Option<u64>,
     /// The source of the open request, and its deadline.
@@ -173,32 +170,15 @@ impl Pulls {
 
     /// Counts the first prepare vote of `voter` at a height, which names a block that this node lacks.
     pub fn record_vote(&mut self, key: BlockKey, voter: BankId, now_us: u64) {
-        let mut siblings = self.missing.range((key.0, Hash::ZERO)..(key.0 + 1, Hash::ZERO));
-        if self.quorums.hub_count.is_some() && siblings.any(|(_, block)| block.voters.contains(&voter)) {
-            return;
-        }
         let block = self
             .missing
             .entry(key)
             .or_insert_with(|| MissingBlock { needs_whole: true, ..Default::default() });
         block.sources.push(voter);
-        block.voters.push(voter);
-        if block.voters.len() > self.quorums.count_faulty_owners() {
+        block.vote_count += 1;
+        if block.vote_count > self.quorums.fault_bound {
             block.known_us.get_or_insert(now_us);
         }
-    }
-
-    /// The parent that has sent the cut of `key` supplies its small ranges unasked, and holds the others.
-    pub fn record_parent(&mut self, key: BlockKey, parent: BankId) {
-        if let Some(block) = self.missing.get_mut(&key) {
-            block.is_relayed = true;
-            block.asked.push(parent);
-            block.sources.push(parent);
-        }
-    }
-
-    pub fn is_cut_relayed(&self, key: BlockKey) -> bool {
-        self.missing.get(&key).is_some_and(|block| block.is_relayed)
     }
 
     /// Returns when the block became known.
@@ -413,10 +393,6 @@ impl Pulls {
         (requests, (deadline_us < u64::MAX).then_some(deadline_us))
     }
 
-    pub fn list_kept_proposals(&self) -> impl Iterator<Item = &Arc<Proposal>> {
-        self.kept.iter().map(|block| &block.proposal)
-    }
-
     /// Returns the blocks that this one displaces, and their size.
     pub fn keep_block(
         &mut self,
@@ -425,7 +401,7 @@ impl Pulls {
         contents: Vec<RangeContent>,
         byte_count: usize,
     ) -> (Vec<KeptBlock>, usize) {
-        self.earned_bytes += COPY_COUNT * byte_count as u64 / self.quorums.count_owners() as u64;
+        self.earned_bytes += COPY_COUNT * byte_count as u64 / self.quorums.voter_count as u64;
         for RangeContent { range, is_held, .. } in &contents {
             match (self.pull_scores.get_mut(&range.lane), is_held) {
                 (Some(score), true) => *score = score.saturating_sub(1),
@@ -476,7 +452,7 @@ impl Pulls {
             block.contents.iter_mut().filter(|(content, _)| requested.contains(&content.range))
         {
             *request_count += 1;
-            popular.extend((*request_count > self.quorums.count_faulty_owners()).then_some(content.range));
+            popular.extend((*request_count > self.quorums.fault_bound).then_some(content.range));
             ranges.push((content.range, content.batches.clone()));
         }
         let message = match ranges.len() {

@@ -74,7 +74,6 @@ impl<S: Store> Replica<S> {
         let (demands, timing) = (demands.collect(), self.get_timing());
         let sources = Sources {
             own_bank: self.config.bank,
-            has_single_root: self.overlay.has_trees(),
             other_voters: &self.epoch.other_voters,
             is_connected: &|bank| self.peers.is_connected(bank),
         };

@@ -18,8 +18,7 @@ impl Settings {
 impl<S: Store> Replica<S> {
     /// Returns true if batches travel in lanes, and false if blocks carry them.
     pub(crate) fn has_lanes(&self) -> bool {
-        self.are_lanes_selected
-            && (self.epoch.membership.get_voter_count() <= MAX_VOTERS_WITH_LANES || self.overlay.has_trees())
+        self.are_lanes_selected && self.epoch.membership.get_voter_count() <= MAX_VOTERS_WITH_LANES
     }
 
     fn should_select_lanes(&self) -> bool {
@@ -41,11 +40,7 @@ impl<S: Store> Replica<S> {
     /// Returns true if the data path has changed. The caller must then let it enter the current view.
     pub(crate) fn select_data_path(&mut self) -> bool {
         let had_lanes = self.has_lanes();
-        let were_selected = self.are_lanes_selected;
         self.are_lanes_selected = self.should_select_lanes();
-        if self.are_lanes_selected != were_selected {
-            self.rebuild_overlay();
-        }
         if self.has_lanes() == had_lanes {
             return false;
         }

@@ -74,7 +74,7 @@ impl<S: Store> Replica<S> {
         if self.outbox.is_bypassing(now_us)
             && lacks_cuts(&self.chain, self.view.number)
             && self.inline_work.get_count() == 0
-            && self.lanes.count_own_bytes(SizeClass::Large) == 0
+            && !self.lanes.has_own_large_work()
         {
             waits.own_us =
                 self.outbox.measure_service_wait_us(now_us).saturating_sub(self.compute_base_timeout_us());
@@ -169,7 +169,6 @@ impl<S: Store> Replica<S> {
         for id in self.outbox.collect_late_entries(timeout_us, now_us) {
             if self.recheck_entry(id, true)? {
                 self.count_event("late_placements");
-                self.send_blame(self.outbox.find_carrier(&id));
                 self.outbox.repeat_entry(id, now_us);
             }
         }

@@ -35,7 +35,7 @@ impl<S: Store> Replica<S> {
             && self.is_leader()
             && self.view.speeds.record_window(self.executor.get_utilization_percent())
         {
-            self.send_message(self.get_other_hubs().to_vec(), Message::UtilizationRequest);
+            self.send_to_voters(Message::UtilizationRequest);
         }
     }
 
@@ -47,10 +47,10 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn handle_utilization(&mut self, sender: BankId, percent: u8) {
-        let (hubs, was_slow) = (self.get_other_hubs(), self.view.speeds.is_leader_slow());
-        if hubs.contains(&sender) {
-            let hub_count = hubs.len();
-            self.view.speeds.record_report(sender, percent, hub_count);
+        let (voters, was_slow) = (&self.epoch.other_voters, self.view.speeds.is_leader_slow());
+        if voters.contains(&sender) {
+            let voter_count = voters.len();
+            self.view.speeds.record_report(sender, percent, voter_count);
         }
         if !was_slow && self.view.speeds.is_leader_slow() {
             self.count_event("slow_leader_resignations");

@@ -143,7 +143,6 @@ impl Fixture {
         let proposal =
             Proposal { header, signature, routing: VoteRouting::All, justification: None, payload };
         let block = Block {
-            pulled_ranges: Vec::new(),
             reference: BlockRef::from_header(&header),
             proposal: Arc::new(proposal),
             justification: None,

@@ -25,8 +25,7 @@ impl SizeClass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct LaneId {
     /// A voter index.
-    #[borsh(serialize_with = "varint::write_index", deserialize_with = "varint::read_index")]
-    pub owner: u16,
+    pub owner: u8,
     pub class: SizeClass,
 }
 
@@ -81,14 +80,6 @@ pub struct CutPreview {
     pub parent_hash: Hash,
     pub time_ms: u64,
     pub ranges: Vec<LaneRange>,
-}
-
-/// A cut that a hub has assembled, for a child, which holds no small lane.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ChildCut {
-    pub cut: std::sync::Arc<Cut>,
-    /// Those of the small lanes.
-    pub ranges: PullResponse,
 }
 
 /// The verified ranges that the sender holds, for the leader.

@@ -2,7 +2,6 @@
 
 mod forwarding;
 mod lanes;
-mod overlay;
 mod staging;
 mod varint;
 
@@ -18,7 +17,6 @@ use meridel_types::{
 
 pub use forwarding::*;
 pub use lanes::*;
-pub use overlay::*;
 pub use staging::*;
 
 use crate::{EncodedEntries, StoredRange};
@@ -385,8 +383,6 @@ pub enum Message {
     LaneReference(LaneReference),
     ChunkRequest(ChunkRequest),
     Chunks(Arc<Chunks>),
-    ChildCut(Arc<ChildCut>),
-    Overlay(Box<OverlayMessage>),
     LinkProbe(Arc<LinkProbe>),
     /// From a leader whose executor is saturated.
     UtilizationRequest,
@@ -419,9 +415,7 @@ impl Message {
             | Self::HandoverGrant { epoch, .. } => Some(*epoch),
             Self::Relay(relay) => Some(relay.message.get_header().epoch),
             Self::Cut(cut) => Some(cut.proposal.header.epoch),
-            Self::ChildCut(child_cut) => Some(child_cut.cut.proposal.header.epoch),
             Self::StagedProposal(staged) => Some(staged.proposal.header.epoch),
-            Self::Overlay(message) => message.get_epoch(),
             Self::LaneData(data) => Some(data.epoch),
             Self::LaneReference(reference) => Some(reference.epoch),
             Self::Acknowledgments(acknowledgments) => Some(acknowledgments.epoch),
@@ -442,7 +436,6 @@ impl Message {
             | Self::StagedProposal(_)
             | Self::PullResponse(_)
             | Self::Chunks(_)
-            | Self::ChildCut(_)
             | Self::SyncResponse(_)
             | Self::EntryResponse(_)
             | Self::RepairResponse { .. }

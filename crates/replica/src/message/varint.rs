@@ -29,14 +29,6 @@ pub(super) fn read(reader: &mut impl Read) -> Result<u64> {
     Err(Error::new(ErrorKind::InvalidData, "a variable-length integer is padded or exceeds 64 bits"))
 }
 
-pub(super) fn write_index(index: &u16, writer: &mut impl Write) -> Result<()> {
-    write(&u64::from(*index), writer)
-}
-
-pub(super) fn read_index(reader: &mut impl Read) -> Result<u16> {
-    read(reader)?.try_into().map_err(|_| Error::new(ErrorKind::InvalidData, "an index exceeds 16 bits"))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

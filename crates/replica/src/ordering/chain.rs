@@ -6,10 +6,7 @@ use meridel_consensus::{BlockRef, VerifiedJustification};
 use meridel_ledger::{BatchIndex, BatchRecords, ExecutedBlock, Ledger, Workers};
 use meridel_types::{BankId, BatchKey, BatchRecord, Certificate, Hash, Header, SignedBatch, Uetr, Verified};
 
-use crate::{
-    LaneId, LaneRange, Proposal, StoreError, TableReader,
-    data_path::{carrier::SkipCause, lanes::PulledRange},
-};
+use crate::{LaneId, LaneRange, Proposal, StoreError, TableReader, data_path::carrier::SkipCause};
 
 /// The limits of one branch. An empty first block of a view always fits, so a view can always commit.
 pub(crate) const MAX_VIEW_DEPTH: usize = 64;
@@ -41,8 +38,6 @@ pub(crate) struct Block {
     pub byte_count: usize,
     /// `None` if the block has arrived whole.
     pub lanes: Option<BlockLanes>,
-    /// With trees, the ranges of its cut that this node has not held.
-    pub pulled_ranges: Vec<PulledRange>,
     pub received_us: u64,
     /// A block is logged only once it, or a descendant, is certified.
     pub is_logged: bool,

@@ -19,7 +19,6 @@ use crate::{
         chain::{Block, BlockKey, Chain, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
         proposals::MAX_BLOCK_BYTES,
     },
-    overlay::repair::Repair,
 };
 
 /// On a local network without lanes, overlapping blocks cost more processor time than a smaller backlog justifies.
@@ -76,14 +75,7 @@ impl<S: Store> Replica<S> {
         Ok(None)
     }
 
-    fn is_block_required(&self) -> bool {
-        self.view.repair.as_ref().is_some_and(Repair::needs_block)
-    }
-
     fn can_extend_block(&self, key: BlockKey) -> bool {
-        if self.is_block_required() {
-            return self.has_capacity_for_work(key);
-        }
         let Some((_, ledger)) = self.chain.find_state(key) else { return false };
         let has_batch = self.lanes.has_unordered_batches()
             || self.staging.has_due_batch(self.now.monotonic_us)
@@ -156,12 +148,7 @@ impl<S: Store> Replica<S> {
             return Ok(selection);
         }
         self.cutter.suspend_optimism(&self.list_stalling_owners(), timing.now_us);
-        let owner_count = self.get_other_hubs().len() + 1;
-        let branch = self.chain.get_branch(parent_key).flat_map(|block| &block.pulled_ranges);
-        let mut incomplete = self.lanes.skip_pulled_ranges(branch);
-        // The range may be false, or its lane may have restarted since.
-        incomplete.retain(|_| timing.now_us < self.view.started_us + timing.timeout_us / 2);
-        self.cutter.set_incomplete_lanes(incomplete);
+        let owner_count = self.epoch.membership.get_voter_count();
         let limits = CutLimits {
             credit_bytes: self.pacing.get_credit_bytes(),
             optimistic_bytes: self.pacing.compute_limits().optimistic_bytes
@@ -169,7 +156,6 @@ impl<S: Store> Replica<S> {
             block_bytes: self.view.cut_budget.choose_limit_bytes(block_bytes as u64, owner_count, &timing),
             prepare_us: self.pacing.get_prepare_us(),
             view_started_us: self.view.started_us,
-            packet_wait_us: u64::from(self.overlay.has_trees()) * self.choose_block_interval_us(),
         };
         // Commit votes can need a slower voter than prepare votes do, so a block with a late commit takes credit too.
         let certified = self.epoch.signer.get_highest().get_rank();
@@ -233,13 +219,11 @@ impl<S: Store> Replica<S> {
         let is_first = self.view.last_proposal.is_none();
         if is_first {
             self.follow_branch(slot.parent_key);
-            self.start_repair();
         }
         let selection = self.select_work(slot.parent_key)?;
         let is_resolution_due =
             self.chain.find_state(slot.parent_key).is_some_and(|(_, ledger)| ledger.is_resolution_due());
-        let is_required = is_first || is_resolution_due || self.is_block_required();
-        if !is_required && selection.inline.is_empty() && selection.contents.is_empty() {
+        if !is_first && !is_resolution_due && selection.inline.is_empty() && selection.contents.is_empty() {
             return Ok(false);
         }
         // A view's first cut brings the certificates with which a voter enters the view.
@@ -261,11 +245,13 @@ impl<S: Store> Replica<S> {
             let ranges = Vec::from_iter(input.contents.iter().map(|content| content.range));
             // The own lane's data must leave with the preview, or the voters could not start before the cut.
             self.lanes.record_cut(&ranges);
-            let hubs = self.get_other_hubs().to_vec();
-            hubs.iter().for_each(|bank| self.packets.schedule_packet(*bank, self.now.monotonic_us));
+            self.epoch
+                .other_voters
+                .iter()
+                .for_each(|bank| self.packets.schedule_packet(*bank, self.now.monotonic_us));
             let preview =
                 CutPreview { epoch, view, parent_height, parent_hash, time_ms: input.time_ms, ranges };
-            self.send_message(hubs, Message::CutPreview(Arc::new(preview)));
+            self.send_to_voters(Message::CutPreview(Arc::new(preview)));
         }
     }
 
@@ -305,9 +291,6 @@ impl<S: Store> Replica<S> {
             Arc::new(Proposal { header, signature: signed.signature, routing, justification, payload });
         self.send_proposal(&proposal, inline, &contents);
         self.view.last_proposal = Some((compute_block_key(&header), started_us));
-        if let Some(repair) = &mut self.view.repair {
-            repair.record_proposal(header.height, self.now.monotonic_us);
-        }
         let is_descendant = self.chain.find_state(parent_key).is_some_and(|(_, ledger)| ledger.is_closing());
         self.count_event(if is_descendant { "proposed_closing_descendants" } else { "proposed_blocks" });
         self.store_assembled_block(&proposal, verified, executed, skips, contents)?;
@@ -322,9 +305,7 @@ impl<S: Store> Replica<S> {
             self.lanes.record_cut(&ranges);
             let proposal =
                 Proposal { payload: inline, justification: proposal.justification.clone(), ..**proposal };
-            let cut = Arc::new(Cut { proposal, ranges, credit_bytes });
-            self.send_message(self.get_other_hubs().to_vec(), Message::Cut(Arc::clone(&cut)));
-            self.send_child_cut(&cut, contents);
+            self.send_to_voters(Message::Cut(Arc::new(Cut { proposal, ranges, credit_bytes })));
         } else if self.view.last_proposal.is_none() {
             self.send_message(self.epoch.collect_other_members(), Message::Proposal(Arc::clone(proposal)));
         } else {

@@ -285,11 +285,10 @@ impl<S: Store> Replica<S> {
     ) -> Fallible {
         let (header, statement) = (proposal.header, self.build_leader_statement(proposal));
         let (key, byte_count) = (compute_block_key(&header), proposal.payload.compute_encoded_length());
-        let ((mut lanes, contents), mut pulled_ranges) = (lanes.unzip(), Vec::new());
+        let (mut lanes, contents) = lanes.unzip();
         for content in contents.iter().flatten().filter(|content| !content.is_held) {
             let held = self.lanes.find_held_part(content, &header.parent_hash);
             lanes.iter_mut().for_each(|lanes| lanes.held_ranges.extend(held));
-            pulled_ranges.extend(self.overlay.has_trees().then_some((content.range, header.parent_hash)));
         }
         let stripped = match proposal.justification {
             Some(_) => {
@@ -306,9 +305,6 @@ impl<S: Store> Replica<S> {
                 },
             );
             self.feed_observer(&header, Message::Proposal(Arc::clone(&copy)));
-            if lanes.is_none() {
-                self.send_to_children(header.view, || Message::Proposal(Arc::clone(&copy)));
-            }
             let (displaced, displaced_bytes) =
                 self.pulls.keep_block(key, copy, contents.unwrap_or_default(), byte_count);
             self.release_memory(displaced_bytes, displaced);
@@ -317,7 +313,6 @@ impl<S: Store> Replica<S> {
             reference: BlockRef::from_header(&header),
             byte_count,
             lanes,
-            pulled_ranges,
             proposal: stripped,
             justification,
             executed,

@@ -9,7 +9,7 @@ use meridel_types::{
 };
 
 use crate::{
-    Channel, Fallible, Message, Output, Progress, Replica, Store, Vote,
+    Channel, Fallible, Message, Progress, Replica, Store, Vote,
     ordering::chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
     persistence::log::Record,
     queries::latency::BlockEvent,
@@ -106,17 +106,6 @@ impl<S: Store> Replica<S> {
             self.send_message(recipients, message);
             return Ok(());
         }
-        if self.overlay.has_trees() {
-            if self.view.votes_directly {
-                self.send_to(self.view.leader, message.clone());
-            }
-            // A parent's vote leaves in its aggregate.
-            let parent = self.overlay.get_parent().filter(|_| self.overlay.get_children().is_empty());
-            // Even without a recipient the driver sees the vote, so the simulator can check when it was signed.
-            self.outputs.push(Output::Send { recipients: Vec::from_iter(parent), message });
-            self.collect_leader_vote(&statement);
-            return self.handle_vote(self.config.bank, &vote).map(drop);
-        }
         let (mut voters, now_us) = (self.epoch.other_voters.clone(), self.now.monotonic_us);
         // The votes of a fast quorum can fill a slow downlink, and leave none of it for catch-up.
         voters.retain(|bank| !self.peers.by_bank.get(bank).is_some_and(|peer| peer.needs_catch_up));
@@ -169,24 +158,23 @@ impl<S: Store> Replica<S> {
         {
             return Ok(Disposition::Done);
         }
-        if rank.view > self.view.number || rank.height > self.compute_max_vote_height() {
+        let max_height = self.epoch.signer.get_highest().get_rank().height + 2 * MAX_VIEW_DEPTH as u64;
+        if rank.view > self.view.number || rank.height > max_height {
             return Ok(Disposition::Deferred);
         }
         self.peers.by_bank.entry(sender).and_modify(|peer| peer.needs_catch_up = false);
         let signed = SignedStatement { statement, signature: vote.signature };
         let recorded = self.epoch.tally.record_statement(membership, voter, signed);
         self.collect_vote(voter, &statement);
-        if self.collector.has_sender(voter) {
-            self.record_tree_votes(sender, &statement, [voter].into_iter());
-        }
         match recorded {
             Recorded::Repeated(earlier) => self.report_statements(sender, voter, [*earlier, signed]),
             Recorded::First { is_quorum } => {
-                self.collect_subtree_vote(voter, &signed);
                 self.answer_conflicting_vote(sender, &statement);
                 let key = (rank.height, statement.block_hash);
                 let is_missing = self.chain.find_block(key).is_none();
-                if is_missing && self.is_pullable(rank) && statement.kind == StatementKind::Prepare {
+                let is_pullable =
+                    self.lanes.is_active() && rank.view == self.view.number && rank.height > root_height;
+                if is_missing && is_pullable && statement.kind == StatementKind::Prepare {
                     self.pulls.record_vote(key, sender, self.now.monotonic_us);
                 }
                 if is_quorum && is_missing {
@@ -202,27 +190,16 @@ impl<S: Store> Replica<S> {
         Ok(Disposition::Done)
     }
 
-    fn compute_max_vote_height(&self) -> u64 {
-        self.epoch.signer.get_highest().get_rank().height + 2 * MAX_VIEW_DEPTH as u64
-    }
-
-    /// Returns true if a vote at `rank` names a source for its block.
-    pub(crate) fn is_pullable(&self, rank: Rank) -> bool {
-        let heights = self.chain.root.get_rank().height + 1..=self.compute_max_vote_height();
-        self.lanes.is_active() && rank.view == self.view.number && heights.contains(&rank.height)
-    }
-
-    /// Returns true if the leader has proposed another block to this node. A correct voter of `vote` holds the leader's
-    /// signature on that one, and then has a proof.
-    pub(crate) fn answer_conflicting_vote(&mut self, sender: BankId, vote: &Statement) -> bool {
+    /// A correct voter of another block holds the leader's signature on that one, and then has a proof.
+    fn answer_conflicting_vote(&mut self, sender: BankId, vote: &Statement) {
         let leader = self.epoch.find_leader_index(vote.view);
-        let proposed = self.epoch.tally.find_statement(vote.get_rank(), StatementKind::Proposal, leader);
-        let conflicting =
-            proposed.copied().filter(|proposed| proposed.statement.block_hash != vote.block_hash);
-        if let Some(proposed) = conflicting.filter(|_| sender != self.config.bank) {
+        if let Some(&proposed) =
+            self.epoch.tally.find_statement(vote.get_rank(), StatementKind::Proposal, leader)
+            && proposed.statement.block_hash != vote.block_hash
+            && sender != self.config.bank
+        {
             self.send_to(sender, Message::LeaderStatement(Box::new(proposed)));
         }
-        conflicting.is_some()
     }
 
     /// Builds and adopts a certificate on a held block, if the votes for it have a quorum.
@@ -289,8 +266,6 @@ impl<S: Store> Replica<S> {
 
     /// Adopts a new certificate on a held block.
     pub(crate) fn adopt_certificate(&mut self, certificate: Verified<Certificate>) -> Fallible {
-        self.send_to_children(certificate.header.view, || Message::Certificate(certificate.to_arc()));
-        self.send_message(self.list_fallback_hubs(), Message::Certificate(certificate.to_arc()));
         if certificate.kind == StatementKind::Commit {
             return self.commit_block(certificate);
         }

@@ -107,11 +107,7 @@ impl<S: Store> Replica<S> {
         collections.retain(|&(rank, kind), _| self.is_new_certificate(kind, rank));
         for collection in collections.values_mut() {
             if collection.deadline_us.take_if(|deadline_us| now_us >= *deadline_us).is_some() {
-                self.send_aggregate(
-                    collection.statement,
-                    &std::mem::take(&mut collection.received),
-                    vec![self.view.leader],
-                );
+                self.send_aggregate(collection.statement, &std::mem::take(&mut collection.received));
             }
         }
         self.view.aggregation.collections = collections;
@@ -121,17 +117,12 @@ impl<S: Store> Replica<S> {
     /// Runs before a relay adopts a certificate that it has built itself, whose votes the leader still lacks.
     pub(crate) fn flush_collection(&mut self, rank: Rank, kind: StatementKind) {
         if let Some(collection) = self.view.aggregation.collections.remove(&(rank, kind)) {
-            self.send_aggregate(collection.statement, &collection.received, vec![self.view.leader]);
+            self.send_aggregate(collection.statement, &collection.received);
         }
     }
 
-    /// Sends only valid votes, because the recipients blame the sender for an invalid aggregate.
-    pub(crate) fn send_aggregate(
-        &mut self,
-        statement: Statement,
-        voters: &[VoterIndex],
-        recipients: Vec<BankId>,
-    ) {
+    /// Sends only valid votes, because the leader blames the relay for an invalid aggregate.
+    fn send_aggregate(&mut self, statement: Statement, voters: &[VoterIndex]) {
         let find_vote = |&voter: &VoterIndex| {
             let signed = self.epoch.tally.find_statement(statement.get_rank(), statement.kind, voter)?;
             (signed.statement == statement).then_some((voter, signed.signature))
@@ -142,7 +133,7 @@ impl<S: Store> Replica<S> {
                 Ok(votes) => {
                     self.count_event("sent_aggregates");
                     let aggregate = Box::new(Aggregate { statement, votes });
-                    return self.send_message(recipients, Message::Aggregate(aggregate));
+                    return self.send_to(self.view.leader, Message::Aggregate(aggregate));
                 }
                 Err(invalid_voters) => {
                     votes.retain(|(voter, _)| !invalid_voters.contains(voter));

@@ -66,7 +66,6 @@ pub(crate) struct Health {
     /// Each wall clock minus this node's monotonic clock, as of its last report.
     peer_clock_offsets_ms: BTreeMap<BankId, i128>,
     own_clock_offset_ms: i128,
-    has_clock_stepped: bool,
     next_clock_check_us: Option<u64>,
     quorum_monitor: QuorumMonitor,
     next_voter_count_us: u64,
@@ -152,7 +151,7 @@ impl<S: Store> Replica<S> {
     fn review_clock(&mut self) {
         let (now_us, offset_ms) = (self.now.monotonic_us, self.compute_clock_offset_ms(self.now.unix_ms));
         if offset_ms.abs_diff(self.health.own_clock_offset_ms) > MAX_CLOCK_STEP_MS {
-            (self.health.own_clock_offset_ms, self.health.has_clock_stepped) = (offset_ms, true);
+            (self.health.own_clock_offset_ms, self.health.next_report_us) = (offset_ms, now_us);
             self.health.next_clock_check_us.get_or_insert(now_us + CLOCK_CHECK_DELAY_US);
         }
         if self.health.next_clock_check_us.take_if(|check_us| now_us >= *check_us).is_some() {
@@ -223,17 +222,6 @@ impl<S: Store> Replica<S> {
                 recipients,
                 Message::HealthReport { state, is_full, prefers_lanes, clock_ms: self.now.unix_ms },
             );
-        }
-    }
-
-    /// Runs after a ping.
-    pub(crate) fn repeat_health_report(&mut self, bank: BankId) {
-        let now_us = self.now.monotonic_us;
-        if let Some(peer) = self.peers.by_bank.get_mut(&bank).filter(|peer| now_us >= peer.next_report_us)
-            && self.overlay.has_trees()
-        {
-            peer.next_report_us = now_us + REPORT_INTERVAL_US;
-            self.send_health_report(vec![bank]);
         }
     }
 
@@ -312,10 +300,7 @@ impl<S: Store> Replica<S> {
         self.review_clock();
         self.review_quorum();
         let report = (self.get_own_state(), self.has_full_history());
-        // With trees a ping repeats the report, because a burst to every member would hold up a hub's blocks.
-        let is_repetition_due = now_us >= self.health.next_report_us && !self.overlay.has_trees();
-        let has_clock_stepped = std::mem::take(&mut self.health.has_clock_stepped);
-        if self.health.report.replace(report) != Some(report) || has_clock_stepped || is_repetition_due {
+        if self.health.report.replace(report) != Some(report) || now_us >= self.health.next_report_us {
             self.health.next_report_us = now_us + REPORT_INTERVAL_US;
             self.send_health_report(self.epoch.collect_other_members());
         }

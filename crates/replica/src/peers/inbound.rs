@@ -6,6 +6,7 @@ use meridel_types::{BankId, decode};
 
 use crate::{
     Channel, Fallible, Fragment, Message, Output, Proposal, Replica, Store,
+    data_path::pacing::INTERVAL_PER_VOTER_US,
     ordering::{deferred::DeferredMessage, proposals::MAX_BLOCK_BYTES},
     peers::{
         fragments::Assembled,
@@ -54,9 +55,6 @@ impl<S: Store> Replica<S> {
         let routine_bytes = match message {
             _ if self.epoch.membership.find_index(sender).is_none() => 0,
             Message::Vote(_) | Message::Status(_) => cost_bytes,
-            Message::Aggregate(_) if self.overlay.has_trees() => {
-                cost_bytes.min(MESSAGE_COSTS[0] + MAX_ACKNOWLEDGMENTS_BYTES)
-            }
             Message::Acknowledgments(_) => cost_bytes.min(MESSAGE_COSTS[0] + MAX_ACKNOWLEDGMENTS_BYTES),
             Message::LaneData(data) if data.bytes.len() >= MIN_ROUTINE_DATA_BYTES => {
                 cost_bytes - data.bytes.len()
@@ -64,7 +62,7 @@ impl<S: Store> Replica<S> {
             Message::Handoff { .. } => MESSAGE_COSTS[message.get_channel() as usize],
             _ => 0,
         };
-        let interval_us = self.pacing.compute_min_interval_us();
+        let interval_us = INTERVAL_PER_VOTER_US * self.epoch.membership.get_voter_count() as u64;
         let allowed_bytes = ROUTINE_BYTES_PER_BLOCK.min(BYTES_PER_MS * interval_us / 1000);
         cost_bytes - routine_bytes
             + (routine_bytes as u64 * allowed_bytes).div_ceil(ROUTINE_BYTES_PER_BLOCK) as usize

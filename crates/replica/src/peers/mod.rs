@@ -39,8 +39,6 @@ pub(crate) struct Peer {
     pub is_lagging: bool,
     pub reported_state: Option<MemberState>,
     pub has_full_history: bool,
-    /// With trees, the first ping from then on repeats this node's health report.
-    pub next_report_us: u64,
     /// From the first health report on the current connection.
     pub prefers_lanes: Option<bool>,
     /// The oldest claim that this node has not reached, and when it arrived.
@@ -165,7 +163,6 @@ impl<S: Store> Replica<S> {
         if let Some((bank, _)) = next {
             self.peers.last_pinged[usize::from(is_voter)] = Some(bank);
             self.send_ping(bank);
-            self.repeat_health_report(bank);
         }
     }
 
@@ -194,9 +191,8 @@ impl<S: Store> Replica<S> {
         self.peers.site =
             lowest_near.filter(|_| self.peers.is_wide_area()).map(|bank| self.config.bank.min(*bank));
         let round_ms = self.config.settings.ping_interval_ms.saturating_mul(voters.len() as u64);
-        // Only the owners of lanes measure the queues between pings.
-        let is_median_slow =
-            round_ms > MAX_ROUND_MS && (!self.has_lanes() || self.overlay.get_parent().is_some());
+        // Only lanes measure the queues between pings.
+        let is_median_slow = round_ms > MAX_ROUND_MS && !self.has_lanes();
         if has_jumped && is_median_slow && self.find_voter(sender).is_some() {
             self.send_ping(sender);
             (0..PINGS_PER_JUMP).for_each(|_| self.ping_in_turn(true));
@@ -208,7 +204,6 @@ impl<S: Store> Replica<S> {
             return;
         }
         self.send_to(sender, Message::Pong { id, progress: self.get_progress() });
-        self.send_tree_report(sender);
         if self.peers.is_wide_area() && self.uses_relays() {
             self.send_to(sender, Message::Site(self.peers.site));
         }

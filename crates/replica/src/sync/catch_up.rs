@@ -222,8 +222,6 @@ impl<S: Store> Replica<S> {
         if has_advanced && let Some(peer) = self.peers.by_bank.get_mut(&sender) {
             peer.sync_backoff = Default::default();
         }
-        // A request alone says nothing about the parent, because any liar can cause one.
-        self.send_blame(self.overlay.get_parent().filter(|_| has_advanced));
         self.record_progress(sender, response.progress);
         let awaited = self.catch_up.awaited.take_if(|(bank, _)| *bank == sender);
         if has_advanced && let Some((_, sent_us)) = awaited {

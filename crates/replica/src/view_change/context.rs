@@ -10,8 +10,6 @@ pub(crate) struct ViewContext {
     pub fault_bound: u16,
     pub has_lanes: bool,
     pub uses_relays: bool,
-    /// The cluster is so large that a message to every voter from every voter is a last resort.
-    pub has_timeout_collector: bool,
 
     pub view: u64,
     pub leader: BankId,
@@ -91,7 +89,6 @@ pub(super) mod testing {
             fault_bound: 2,
             has_lanes: true,
             uses_relays: false,
-            has_timeout_collector: false,
             view,
             leader: get_bank(view as usize % VOTER_COUNT),
             view_started_us: now_us,

@@ -60,7 +60,6 @@ impl<S: Store> Replica<S> {
             fault_bound: membership.get_fault_bound(),
             has_lanes: self.has_lanes(),
             uses_relays: self.uses_relays(),
-            has_timeout_collector: self.has_timeout_collector(),
             view,
             leader: self.view.leader,
             view_started_us: self.view.started_us,
@@ -85,13 +84,13 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    pub(crate) fn has_queues(&self) -> bool {
+    fn has_queues(&self) -> bool {
         let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
         inbound_queue_us + outbound_queue_us >= MIN_QUEUE_US
     }
 
     /// Pings show a new queue only after a round over all voters.
-    pub(crate) fn estimate_round_trip_us(&self) -> u64 {
+    fn estimate_round_trip_us(&self) -> u64 {
         let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
         self.peers.round_trip_us.max(self.peers.distance_us + inbound_queue_us + outbound_queue_us)
     }
@@ -138,13 +137,6 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Runs for a later table of the current view. A failed parent has then delayed the work, and not the leader.
-    pub(crate) fn record_repair(&mut self) {
-        if self.pacemaker.record_repair(&self.build_view_context()) {
-            self.lanes.restart_timers();
-        }
-    }
-
     /// Runs after a commit in the current view.
     pub(crate) fn restart_view_timer(&mut self) {
         let oldest = self.chain.get_blocks().find(|block| block.proposal.header.view == self.view.number);
@@ -174,11 +166,9 @@ impl<S: Store> Replica<S> {
         let has_work = self.has_waiting_work()
             || self.pacemaker.is_awaiting_commit()
             || self.lanes.has_unordered_batches();
-        // The margins are shorter than a block's way through relays or trees, and than the queues of single links under congestion.
-        let has_short_paths = !self.uses_relays()
-            && !self.overlay.has_trees()
-            && !self.has_queues()
-            && !self.outbox.is_congested(self.now.monotonic_us);
+        // The margins are shorter than a block's way through relays, and than the queues of single links under congestion.
+        let has_short_paths =
+            !self.uses_relays() && !self.has_queues() && !self.outbox.is_congested(self.now.monotonic_us);
         if !has_work || !has_short_paths || !self.lanes.is_active() || !self.is_following() {
             self.pacemaker.stop_watching_silence();
             return None;

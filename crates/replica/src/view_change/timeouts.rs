@@ -9,10 +9,6 @@ use meridel_types::{BankId, TimeoutCertificate, Verified};
 use crate::{Fallible, Message, Progress, Replica, Store, Timeout, persistence::log::Record};
 
 impl<S: Store> Replica<S> {
-    pub(super) fn has_timeout_collector(&self) -> bool {
-        self.uses_relays() || self.overlay.has_trees()
-    }
-
     /// Returns the first of the next leaders that this node does not suspect.
     fn find_timeout_collector(&self, view: u64) -> BankId {
         let timeout_us = self.compute_base_timeout_us();
@@ -31,7 +27,7 @@ impl<S: Store> Replica<S> {
         let Ok((statement, signature)) = self.epoch.signer.sign_timeout() else { return };
         let (mut recipients, mut delay_us) =
             (self.epoch.other_voters.clone(), 2 * self.compute_resend_interval_us());
-        if self.has_timeout_collector() && self.view.next_timeout_us.is_none() {
+        if self.uses_relays() && self.view.next_timeout_us.is_none() {
             let collector = self.find_timeout_collector(self.view.number);
             recipients.retain(|bank| *bank == collector);
             delay_us = self.compute_base_timeout_us();
@@ -77,7 +73,7 @@ impl<S: Store> Replica<S> {
                     self.send_complaint();
                 }
                 let will_propose = self.is_leader() && self.can_lead() && !self.is_view_abandoned();
-                if self.has_timeout_collector()
+                if self.uses_relays()
                     && !will_propose
                     && self.find_timeout_collector(certificate.view) == self.config.bank
                 {

@@ -39,8 +39,6 @@ pub struct ScheduleOptions {
     /// Replaces the drawn voter count.
     pub voter_count: Option<usize>,
     pub max_voter_count: usize,
-    /// Selects lanes with this many hubs, in place of the drawn data path.
-    pub hub_count: Option<usize>,
     /// Draws the cluster, its faulty voters and the mix of actions, so that the seed varies only the run.
     pub plan_seed: Option<u64>,
     /// Real BLS signatures are too slow for more than a few schedules.
@@ -50,14 +48,7 @@ pub struct ScheduleOptions {
 
 impl Default for ScheduleOptions {
     fn default() -> Self {
-        Self {
-            voter_count: None,
-            max_voter_count: 151,
-            hub_count: None,
-            plan_seed: None,
-            allows_bls: true,
-            is_traced: false,
-        }
+        Self { voter_count: None, max_voter_count: 151, plan_seed: None, allows_bls: true, is_traced: false }
     }
 }
 

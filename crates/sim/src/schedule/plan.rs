@@ -119,10 +119,7 @@ pub fn draw_config(random: &mut Random, options: &ScheduleOptions) -> ClusterCon
     ClusterConfig {
         signature_scheme: if uses_bls { SignatureScheme::Bls12381 } else { SignatureScheme::Ed25519 },
         spare_count: count_correct_spares(fault_bound) + hostile_count,
-        settings: match (draw_settings(random, voter_count > 31), options.hub_count) {
-            (settings, None) => settings,
-            (settings, hub_count) => Settings { hub_count, vote_routing: None, ..settings },
-        },
+        settings: draw_settings(random, voter_count > 31),
         capacity: draw_capacity(random, voter_count),
         rules_version: if random.random_bool(0.1) { 1 } else { RULES_VERSION },
         max_latency_us: choose(random, &[100, 1_000, 1_000, 5_000, 20_000]),

@@ -26,7 +26,7 @@ pub enum TailFault {
     KillLeader,
     /// f random followers freeze, and their connections stay open.
     FreezeRandom,
-    /// The first f followers freeze. With trees they are the hubs, and then the other parents.
+    /// The first f followers freeze. Without lanes they are the preferred relays.
     FreezeFirst,
     /// The first f followers crash.
     KillFirst,

@@ -64,7 +64,6 @@ impl TailOptions {
         config.spare_count = usize::from(self.fault == TailFault::Epoch);
         config.settings = Settings {
             vote_routing: self.settings.vote_routing.or(self.load.vote_routing),
-            hub_count: self.settings.hub_count.or(self.load.hub_count),
             ..self.settings.clone()
         };
         if self.fault == TailFault::Handover {

@@ -64,7 +64,7 @@ fn skipped_batches_count_against_the_bytes_of_a_branch() -> TestResult {
             == (follower, leader, MessageGroup::PrepareVote)
     });
     for _ in 0..50 {
-        let lane = LaneId { owner: leader as u16, class: SizeClass::Large };
+        let lane = LaneId { owner: leader as u8, class: SizeClass::Large };
         let checksum = compute_checksum(&lane_hash, &cut.proposal.header.parent_hash.0);
         cut.ranges = vec![LaneRange { lane, start: 1, length, checksum }];
         sign_proposal(&mut cut.proposal, leader, cluster.chain_id);

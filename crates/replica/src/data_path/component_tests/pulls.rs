@@ -52,7 +52,7 @@ fn build_content(owner: usize, transfer_count: usize) -> RangeContent {
 
 /// Voter 0 holds no lane data.
 fn build_lanes() -> Lanes {
-    Lanes::new(0, QUORUMS, Default::default(), Some(0), Hash::ZERO)
+    Lanes::new(0, QUORUMS, Some(0), Hash::ZERO)
 }
 
 /// Returns pulls that lack one range of a cut since time 0, for whose block `voters` have voted.

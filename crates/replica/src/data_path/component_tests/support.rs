@@ -7,7 +7,7 @@ use meridel_types::{BankId, Batch, SignedBatch, testing::TestConsortium};
 
 use crate::data_path::{lanes::Quorums, timing::Timing};
 
-pub const QUORUMS: Quorums = Quorums { voter_count: 4, quorum: 3, fault_bound: 1, hub_count: None };
+pub const QUORUMS: Quorums = Quorums { voter_count: 4, quorum: 3, fault_bound: 1 };
 /// Enough for `SizeClass::Large`.
 pub const LARGE_TRANSFER_COUNT: usize = 1_000;
 

@@ -2,8 +2,6 @@
 //!
 //! Rule: docs/protocol.md#lanes-across-epochs. Test: crates/sim/tests/scenarios/lane_lifecycle.rs.
 
-use std::collections::BTreeMap;
-
 use meridel_ledger::Ledger;
 use meridel_types::{BankId, MemberRecord, Membership};
 
@@ -19,19 +17,17 @@ impl VoterMap {
         Self((0..next.get_voter_count()).map(find_old_index).collect())
     }
 
-    /// Returns the new index of each remaining voter, by its old one.
-    pub fn invert_indexes(&self) -> BTreeMap<usize, usize> {
-        self.0.iter().enumerate().filter_map(|(index, old)| Some(((*old)?, index))).collect()
-    }
-
     pub fn translate_lane(&self, old: LaneId) -> Option<LaneId> {
         let owner = self.0.iter().position(|index| *index == Some(old.owner.into()))?;
         Some(LaneId::new(owner, old.class))
     }
 
-    /// Reorders `values`, of which each voter has one. A new voter gets the default.
-    pub fn translate_values<T: Default>(&self, mut values: Vec<T>) -> Vec<T> {
-        self.0.iter().map(|old| old.map_or_else(T::default, |old| std::mem::take(&mut values[old]))).collect()
+    /// Reorders `values`, of which each voter has `stride` in a row. Those of a new voter are built.
+    pub fn translate_values<T>(&self, values: Vec<T>, stride: usize, mut build: impl FnMut() -> T) -> Vec<T> {
+        let mut values = Vec::from_iter(values.into_iter().map(Some));
+        let indexes =
+            self.0.iter().flat_map(|old| (0..stride).map(move |offset| Some((*old)? * stride + offset)));
+        indexes.map(|index| index.and_then(|index| values[index].take()).unwrap_or_else(&mut build)).collect()
     }
 }
 
@@ -110,7 +106,7 @@ mod tests {
     fn a_voter_map_moves_values_with_their_voters() {
         // Voter 1 has left, and one has joined between the others.
         let map = VoterMap(vec![Some(0), None, Some(2), Some(3)]);
-        assert_eq!(map.translate_values(Vec::from_iter(10..14)), [10, 0, 12, 13]);
+        assert_eq!(map.translate_values(Vec::from_iter(10..18), 2, || 0), [10, 11, 0, 0, 14, 15, 16, 17]);
         let map = VoterMap(vec![Some(0), Some(2)]);
         let translate = |owner| map.translate_lane(LaneId::new(owner, SizeClass::Large)).map(|id| id.owner);
         assert_eq!([0, 1, 2, 3].map(translate), [Some(0), None, Some(1), None]);

@@ -1,11 +1,9 @@
 //! The leader's choice of ranges: what a quorum has acknowledged, and a little more of a prompt lane.
 
-use std::collections::BTreeMap;
-
 use meridel_types::Hash;
 
 use super::{
-    Lanes, RangeContent, VoterMap,
+    Lanes, Quorums, RangeContent, VoterMap,
     lane::{Lane, compute_checksum},
 };
 use crate::{
@@ -16,8 +14,6 @@ use crate::{
     },
 };
 
-/// With trees a lane carries the batches of several voters, and blocks are rarer.
-const OPTIMISTIC_HUB_BYTES: u64 = 64 << 10;
 /// A busy lane's advance is a third of what was proposed of it in about this time, so that it covers a round trip.
 const RECENT_US: u64 = 200_000;
 /// Bounds what the leader must send in place of a busy owner that withholds its lane.
@@ -45,8 +41,7 @@ struct Holder {
 #[derive(Clone, Debug, Default)]
 struct LaneState {
     generation: u32,
-    /// The voters that have acknowledged the lane, ascending.
-    holders: Vec<(usize, Holder)>,
+    holders: Vec<Holder>,
     prompt_from_us: u64,
     /// When its last range was proposed, and that range's length. A large batch uses up the credit for some time.
     last_range: (u64, u64),
@@ -63,17 +58,14 @@ pub(crate) struct CutLimits {
     pub prepare_us: u64,
     /// Acknowledgments go to this node only from here on.
     pub view_started_us: u64,
-    /// What an acknowledgment may wait for its packet, beyond `PROMPT_MARGIN_US`.
-    pub packet_wait_us: u64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Cutter {
-    states: BTreeMap<LaneId, LaneState>,
+    quorums: Quorums,
+    states: Vec<LaneState>,
     /// The lane that goes first in the next block.
     first_index: usize,
-    /// The lanes of which this node may hold only what earlier blocks have ordered.
-    incomplete: Vec<LaneId>,
 }
 
 impl LaneState {
@@ -85,17 +77,11 @@ impl LaneState {
         (self.recent_bytes, self.last_range) = (self.compute_recent_bytes(now_us) + length, (now_us, length));
     }
 
-    fn compute_quorum_end(
-        &mut self,
-        lane: &Lane,
-        is_counted: impl Fn(usize) -> bool,
-        count: usize,
-        now_us: u64,
-    ) -> u64 {
+    fn compute_quorum_end(&mut self, lane: &Lane, own_index: usize, quorum: usize, now_us: u64) -> u64 {
         if std::mem::replace(&mut self.generation, lane.get_generation()) != lane.get_generation() {
-            self.holders.iter_mut().for_each(|(_, holder)| (holder.start, holder.end) = (0, 0));
+            self.holders.iter_mut().for_each(|holder| (holder.start, holder.end) = (0, 0));
         }
-        for (_, holder) in &mut self.holders {
+        for holder in &mut self.holders {
             for unchecked in &mut holder.unchecked {
                 if let Some((range, salt)) =
                     unchecked.take_if(|(range, _)| range.get_end() <= lane.get_verified_end())
@@ -107,49 +93,40 @@ impl LaneState {
                 }
             }
         }
-        let others = self.holders.iter().filter(|(voter, _)| is_counted(*voter));
+        let others = self.holders.iter().enumerate().filter(|(voter, _)| *voter != own_index);
         let ends = others
             .filter(|(_, holder)| {
                 holder.start <= lane.get_ordered_end()
                     && now_us < holder.received_us + MAX_ACKNOWLEDGMENT_AGE_US
             })
             .map(|(_, holder)| holder.end);
-        select_reached_value(ends, count).max(lane.get_resolved_end())
+        select_reached_value(ends, quorum - 1).max(lane.get_resolved_end())
     }
 }
 
 impl Cutter {
-    pub fn enter_next_epoch(&mut self, voter_map: &VoterMap) {
-        let indexes = voter_map.invert_indexes();
-        let translate_state = |(id, mut state): (LaneId, LaneState)| {
-            state.holders.retain_mut(|(voter, _)| indexes.get(voter).map(|index| *voter = *index).is_some());
-            state.holders.sort_unstable_by_key(|(voter, _)| *voter);
-            Some((LaneId::new(*indexes.get(&id.owner.into())?, id.class), state))
-        };
-        let states = std::mem::take(&mut self.states).into_iter().filter_map(translate_state).collect();
-        *self = Self { states, ..Self::default() };
+    pub fn new(lanes: &Lanes) -> Self {
+        let state =
+            LaneState { holders: vec![Holder::default(); lanes.quorums.voter_count], ..LaneState::default() };
+        Self { quorums: lanes.quorums, states: vec![state; lanes.lanes.len()], first_index: 0 }
     }
 
-    pub fn set_incomplete_lanes(&mut self, lanes: Vec<LaneId>) {
-        self.incomplete = lanes;
-    }
-
-    /// Runs after the hubs have changed.
-    pub fn set_lanes(&mut self, lanes: &Lanes) {
-        self.states.retain(|id, _| lanes.lanes.get(*id).is_some());
-        lanes.lanes.iter().for_each(|(id, _)| _ = self.states.entry(id).or_default());
-        self.first_index = self.first_index.min(self.states.len());
+    pub fn enter_next_epoch(&mut self, quorums: Quorums, voter_map: &VoterMap) {
+        let new_state =
+            LaneState { holders: vec![Holder::default(); self.quorums.voter_count], ..LaneState::default() };
+        let mut states =
+            voter_map.translate_values(std::mem::take(&mut self.states), 2, || new_state.clone());
+        for state in &mut states {
+            state.holders =
+                voter_map.translate_values(std::mem::take(&mut state.holders), 1, Holder::default);
+        }
+        *self = Self { quorums, states, first_index: 0 };
     }
 
     pub fn record_acknowledgments(&mut self, voter: usize, acknowledgments: &Acknowledgments, now_us: u64) {
         for range in acknowledgments.ranges.iter().take(self.states.len()) {
-            if let Some(LaneState { holders, .. }) = self.states.get_mut(&range.lane) {
-                let index =
-                    holders.binary_search_by_key(&voter, |(voter, _)| *voter).unwrap_or_else(|index| {
-                        holders.insert(index, (voter, Holder::default()));
-                        index
-                    });
-                let holder = &mut holders[index].1;
+            if let Some(state) = self.states.get_mut(range.lane.get_index()) {
+                let holder = &mut state.holders[voter];
                 if range.start > holder.end || range.get_end() < holder.end {
                     (holder.start, holder.end) = (0, 0);
                 }
@@ -163,7 +140,7 @@ impl Cutter {
 
     /// Runs for a range that more than f voters have pulled from this node, once for each further voter.
     pub fn penalize_owner(&mut self, range: &LaneRange, now_us: u64) {
-        if let Some(state) = self.states.get_mut(&range.lane) {
+        if let Some(state) = self.states.get_mut(range.lane.get_index()) {
             let byte_count = range.length.min(MIN_OPTIMISTIC_BYTES);
             state.prompt_from_us = state.prompt_from_us.max(now_us) + PENALTY_US_PER_PULLED_BYTE * byte_count;
         }
@@ -172,7 +149,7 @@ impl Cutter {
     /// The next block names only the acknowledged bytes of `owners`.
     pub fn suspend_optimism(&mut self, owners: &[usize], now_us: u64) {
         for &owner in owners {
-            if let Some(state) = self.states.get_mut(&LaneId::new(owner, SizeClass::Small)) {
+            if let Some(state) = self.states.get_mut(LaneId::new(owner, SizeClass::Small).get_index()) {
                 state.prompt_from_us = state.prompt_from_us.max(now_us + 1);
             }
         }
@@ -180,64 +157,53 @@ impl Cutter {
 
     /// The pause follows the current `limits`, which an outage distorts until further blocks correct them. It ends
     /// once no lane has had a range for a view timeout, since it then protects none.
-    fn is_lane_paused(&self, id: LaneId, limits: &CutLimits, timing: &Timing) -> bool {
-        let (proposed_us, byte_count) = self.states[&id].last_range;
+    fn is_lane_paused(&self, index: usize, limits: &CutLimits, timing: &Timing) -> bool {
+        let (proposed_us, byte_count) = self.states[index].last_range;
         timing.now_us < proposed_us + compute_metering_us(byte_count, limits.credit_bytes, limits.prepare_us)
-            && self.states.values().any(|state| timing.now_us < state.last_range.0 + timing.timeout_us)
+            && self.states.iter().any(|state| timing.now_us < state.last_range.0 + timing.timeout_us)
     }
 
     /// Returns the end up to which a lane's batches may be proposed.
     fn compute_proposable_end(
         &mut self,
         lanes: &Lanes,
-        id: LaneId,
+        index: usize,
         limits: &CutLimits,
         timing: &Timing,
     ) -> u64 {
-        let (lane, state) = (&lanes.lanes[id], self.states.entry(id).or_default());
-        // With trees, a majority of the hubs acknowledges a small lane.
-        let hub_count = lanes.quorums.hub_count.filter(|_| id.class == SizeClass::Small);
-        let is_holder = |voter| hub_count.is_none() || lanes.table.is_hub(voter);
-        let count = hub_count.map_or(lanes.quorums.quorum, |count| count / 2 + 1)
-            - usize::from(is_holder(lanes.own_index));
-        let compute_held_end = |state: &mut LaneState, count| match count {
-            0 => lane.get_verified_end(),
-            _ => state.compute_quorum_end(
-                lane,
-                |voter| voter != lanes.own_index && is_holder(voter),
-                count,
-                timing.now_us,
-            ),
-        };
-        let quorum_end = compute_held_end(state, count);
-        let late_us = timing.round_trip_us + PROMPT_MARGIN_US + limits.packet_wait_us;
+        let (lane, state) = (&lanes.lanes[index], &mut self.states[index]);
+        let quorum_end = state.compute_quorum_end(lane, lanes.own_index, self.quorums.quorum, timing.now_us);
+        let late_us = timing.round_trip_us + PROMPT_MARGIN_US;
         let unacknowledged = lane.list_records(quorum_end).next();
         if unacknowledged
             .is_some_and(|record| timing.now_us > record.verified_us.max(limits.view_started_us) + late_us)
         {
             state.prompt_from_us = state.prompt_from_us.max(timing.now_us + LATE_PENALTY_US);
         }
-        match id.class {
+        match LaneId::from_index(index).class {
             SizeClass::Small if timing.now_us >= state.prompt_from_us => {
                 // A credit at its least shows full links, on which a pull only adds a copy.
-                let hub_bytes = hub_count.map_or(0, |_| OPTIMISTIC_HUB_BYTES);
                 let busy_bytes = MAX_BUSY_OPTIMISTIC_BYTES.min(state.compute_recent_bytes(timing.now_us) / 3);
                 quorum_end
                     + limits
                         .optimistic_bytes
-                        .max(hub_bytes.max(busy_bytes))
+                        .max(busy_bytes)
                         .min(limits.credit_bytes.saturating_sub(super::MIN_CREDIT_BYTES))
             }
             // A liar that omits this lane's acknowledgments and one voter that lags would otherwise stop it.
             SizeClass::Small
-                if hub_count.is_none()
-                    && limits.credit_bytes > super::MIN_CREDIT_BYTES
+                if limits.credit_bytes > super::MIN_CREDIT_BYTES
                     && timing.now_us > state.last_range.0 + late_us =>
             {
-                let held_end = compute_held_end(state, count - lanes.quorums.fault_bound);
+                let held_end = state.compute_quorum_end(
+                    lane,
+                    lanes.own_index,
+                    self.quorums.quorum - self.quorums.fault_bound,
+                    timing.now_us,
+                );
                 quorum_end.max(held_end.min(lane.get_ordered_end() + super::MIN_CREDIT_BYTES))
             }
-            SizeClass::Large if self.is_lane_paused(id, limits, timing) => 0,
+            SizeClass::Large if self.is_lane_paused(index, limits, timing) => 0,
             _ => quorum_end,
         }
     }
@@ -252,29 +218,29 @@ impl Cutter {
         timing: &Timing,
     ) -> Vec<RangeContent> {
         let unprepared_limit = UNPREPARED_CREDIT_COUNT * limits.credit_bytes;
-        let lane_count = lanes.lanes.get_count();
-        let mut budgets = vec![unprepared_limit; lane_count];
+        let mut budgets = vec![unprepared_limit; self.states.len()];
         for range in unprepared {
-            if let Some(index) = lanes.lanes.find_index(range.lane) {
-                budgets[index] = budgets[index].saturating_sub(range.length);
-            }
+            budgets
+                .get_mut(range.lane.get_index())
+                .into_iter()
+                .for_each(|bytes| *bytes = bytes.saturating_sub(range.length));
         }
-        let (mut candidates, indexed) = (Vec::new(), lanes.lanes.iter().enumerate());
-        for (index, (id, lane)) in indexed.cycle().skip(self.first_index).take(lane_count) {
-            if let Some(first) = lane
-                .list_records(lane.get_ordered_end())
-                .next()
-                .filter(|_| budgets[index] > 0 && !self.incomplete.contains(&id))
+        let mut candidates = Vec::new();
+        for index in (self.first_index..self.states.len()).chain(0..self.first_index) {
+            let lane = &lanes.lanes[index];
+            if let Some(first) =
+                lane.list_records(lane.get_ordered_end()).next().filter(|_| budgets[index] > 0)
             {
-                let end = self.compute_proposable_end(lanes, id, limits, timing);
-                candidates.extend((first.end <= end).then_some((index, id, lane, end)));
+                let end = self.compute_proposable_end(lanes, index, limits, timing);
+                candidates.extend((first.end <= end).then_some((index, end)));
             }
         }
         // Short ranges leave their part of the block to the lanes that follow.
         let (mut contents, mut free_bytes) = (Vec::new(), limits.block_bytes.max(1));
-        for (&(index, id, lane, end), remaining_count) in
+        for (&(index, end), remaining_count) in
             std::iter::zip(&candidates, (1..=candidates.len() as u64).rev())
         {
+            let (lane, id) = (&lanes.lanes[index], LaneId::from_index(index));
             let start =
                 lane.list_records(lane.get_ordered_end()).next().map_or(0, |record| record.get_start());
             let max_start = start + budgets[index].min(free_bytes.div_ceil(remaining_count));
@@ -290,13 +256,17 @@ impl Cutter {
                 checksum: compute_checksum(&last.hash, &salt.0),
             };
             free_bytes = free_bytes.saturating_sub(range.length);
-            self.states.entry(id).or_default().record_range(range.length, timing.now_us);
+            self.states[index].record_range(range.length, timing.now_us);
             let batches = records.into_iter().map(|record| record.batch.clone()).collect();
             contents.push(RangeContent { range, batches, is_held: true });
         }
-        if let Some(last) = contents.len().checked_sub(1) {
-            let next = if contents.len() < candidates.len() { candidates[last].0 } else { self.first_index };
-            self.first_index = (next + 1) % lane_count;
+        if let Some(last) = contents.last() {
+            let next = if contents.len() < candidates.len() {
+                last.range.lane.get_index()
+            } else {
+                self.first_index
+            };
+            self.first_index = (next + 1) % self.states.len();
         }
         contents
     }

@@ -6,11 +6,8 @@ mod assembly;
 mod continuity;
 mod cutter;
 mod forwarding;
-mod hubs;
 mod lane;
-mod lane_set;
 mod parking;
-mod pulled;
 mod referenced;
 mod references;
 mod sender;
@@ -26,11 +23,9 @@ pub(crate) use cutter::{CutLimits, Cutter, compute_metering_us};
 pub(crate) use forwarding::{Content, Demand, ForgedChunks, Forwarding, Sources};
 use lane::{Lane, Record};
 pub use lane::{compute_checksum, extend_hash};
-use lane_set::LaneSet;
 use meridel_ledger::{Ledger, Unorderable, Wait};
 use meridel_types::{BatchKey, Hash, Membership, SignedBatch};
 use parking::Parking;
-pub(crate) use pulled::PulledRange;
 pub(crate) use referenced::DueReference;
 use sender::Sender;
 use verification::Slice;
@@ -40,7 +35,6 @@ pub use verification::{VerificationJob, VerificationResult};
 use crate::{
     Acknowledgments, LaneData, LaneId, LaneRange, LaneStatus, MAX_SMALL_BATCH_BYTES, SizeClass, Status,
     data_path::{load_meter::LoadLimits, timing::Timing},
-    overlay::table::OverlayTable,
 };
 
 /// Above 10,000 transfers with the longest references.
@@ -62,49 +56,26 @@ const MAX_POSITION: u64 = 1 << 62;
 const MAX_SUCCESSOR_COUNT: usize = 1024;
 /// The interval at which unanswered lane data is asked about, and acknowledgments are repeated.
 const REPEAT_INTERVAL_US: u64 = 100_000;
-const FULL_LINK_QUEUE_US: u64 = 10_000;
-/// The samples of the queue must not expire meanwhile.
-const REMINDERS_PER_FULL_LINK_REMINDER: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Quorums {
     pub voter_count: usize,
     pub quorum: usize,
     pub fault_bound: usize,
-    /// `None` without trees.
-    pub hub_count: Option<usize>,
 }
 
 impl From<&Membership> for Quorums {
     fn from(membership: &Membership) -> Self {
         let (voter_count, fault_bound) = (membership.get_voter_count(), membership.get_fault_bound().into());
-        Self { voter_count, quorum: membership.get_quorum(), fault_bound, hub_count: None }
+        Self { voter_count, quorum: membership.get_quorum(), fault_bound }
     }
 }
 
 impl Quorums {
-    pub fn count_owners(&self) -> usize {
-        self.hub_count.unwrap_or(self.voter_count)
-    }
-
-    /// Returns how many faulty owners the lanes bear at full speed. With trees there can be more, until swaps.
-    pub fn count_faulty_owners(&self) -> usize {
-        self.hub_count.map_or(self.fault_bound, |count| count.saturating_sub(1) / 3)
-    }
-
-    /// Returns the least block interval. A block costs a hub a few packets for each other hub, and every voter time in
-    /// proportion to the signers of its certificates. See journal/routing.md and journal/hubs-and-trees.md.
-    pub fn compute_min_interval_us(&self) -> u64 {
-        match self.hub_count {
-            Some(hub_count) => 700 * hub_count as u64 + 50 * self.voter_count as u64,
-            None => 150 * self.voter_count as u64,
-        }
-    }
-
     /// Returns the largest credit, which is also the largest send window, if the load needs `total_bytes` in all lanes.
     pub fn compute_max_credit_bytes(&self, total_bytes: u64) -> u64 {
         let [idle_bytes, loaded_bytes] = [*MAX_TOTAL_BYTES.start(), total_bytes.min(*MAX_TOTAL_BYTES.end())]
-            .map(|bytes| bytes / self.count_owners() as u64);
+            .map(|bytes| bytes / self.voter_count as u64);
         idle_bytes.clamp(128 << 10, 1 << 20).max(loaded_bytes)
     }
 }
@@ -115,7 +86,15 @@ fn get_max_batch_bytes(class: SizeClass) -> usize {
 
 impl LaneId {
     pub(crate) fn new(owner: usize, class: SizeClass) -> Self {
-        Self { owner: owner as u16, class }
+        Self { owner: owner as u8, class }
+    }
+
+    fn get_index(self) -> usize {
+        2 * usize::from(self.owner) + self.class as usize
+    }
+
+    fn from_index(index: usize) -> Self {
+        Self::new(index / 2, SizeClass::ALL[index % 2])
     }
 }
 
@@ -136,41 +115,28 @@ pub(crate) struct Lanes {
     /// The last generation given to a lane. No two have the same, so it identifies one whose index has changed.
     generation: u32,
     quorums: Quorums,
-    table: OverlayTable,
-    /// With trees, the current and the next leader, which get small lanes although they may be no hubs.
-    leaders: [Option<usize>; 2],
-    /// The hubs and `leaders`, ascending.
-    small_holders: Vec<usize>,
     max_credit_bytes: u64,
     /// A lane has one verification job at a time, so this and the job's round trip bound its rate.
     max_job_bytes: usize,
-    /// Those of the hubs, of this node, and of leaves with large batches. Empty if this node is no voter.
-    lanes: LaneSet,
-    /// The restarted lanes that had unused bytes, and those of former hubs, each with the time of its replacement.
-    replaced: BTreeMap<LaneId, (Lane, u64)>,
+    /// Empty if the epoch has no lanes, or this node is no voter in it.
+    lanes: Vec<Lane>,
+    /// By index, the restarted lanes that had unused bytes, and when they were replaced.
+    replaced: BTreeMap<usize, (Lane, u64)>,
     own_index: usize,
     senders: Vec<Sender>,
     are_acknowledgments_new: bool,
     parking: Parking,
-    pulled_commits: BTreeMap<LaneId, PulledRange>,
     /// The voter that last got this node's acknowledgments, the ends in those, and when all are repeated.
     reported: (Option<usize>, Vec<u64>),
     next_report_us: u64,
     next_reminder_us: u64,
-    reminder_count: usize,
-    skipped_reminder_count: usize,
     salt: [u8; 16],
 }
 
 impl Lanes {
     /// `seed` must be secret and fresh. Without `own_index` there are no lanes.
-    pub fn new(
-        epoch: u64,
-        quorums: Quorums,
-        table: OverlayTable,
-        own_index: Option<usize>,
-        seed: Hash,
-    ) -> Self {
+    pub fn new(epoch: u64, quorums: Quorums, own_index: Option<usize>, seed: Hash) -> Self {
+        let lane_count = own_index.map_or(0, |_| 2 * quorums.voter_count);
         // A change of the data path replaces the lanes within an epoch, while their verification jobs may still run.
         let generation = u32::from_le_bytes(std::array::from_fn(|index| seed.0[20 + index]));
         let mut lanes = Self {
@@ -178,36 +144,27 @@ impl Lanes {
             epoch,
             generation,
             quorums,
-            table,
-            leaders: [None; 2],
-            small_holders: Vec::new(),
             max_credit_bytes: quorums.compute_max_credit_bytes(0),
             max_job_bytes: 4 * TARGET_JOB_BYTES,
-            lanes: LaneSet::default(),
+            lanes: Vec::new(),
             replaced: BTreeMap::new(),
             own_index: own_index.unwrap_or(0),
             senders: Vec::new(),
             are_acknowledgments_new: false,
             parking: Parking::default(),
-            pulled_commits: BTreeMap::new(),
-            reported: (None, Vec::new()),
+            reported: (None, vec![0; lane_count]),
             next_report_us: 0,
             next_reminder_us: 0,
-            reminder_count: 0,
-            skipped_reminder_count: 0,
             salt: std::array::from_fn(|index| seed.0[index]),
         };
-        if own_index.is_some() {
-            lanes.arrange_lanes(BTreeMap::new(), 0);
-        }
+        lanes.lanes = (0..lane_count).map(|_| lanes.build_lane(0, Hash::ZERO)).collect();
         // Positions of an earlier start of this node are unlikely to be taken for these.
         let start = 1 + u64::from(u32::from_le_bytes(std::array::from_fn(|index| seed.0[16 + index])));
         for class in SizeClass::ALL.into_iter().filter(|_| own_index.is_some()) {
             let lane = lanes.build_lane(start, Hash::ZERO);
-            lanes.lanes[LaneId::new(lanes.own_index, class)] = lane;
+            lanes.lanes[LaneId::new(lanes.own_index, class).get_index()] = lane;
             lanes.senders.push(Sender::new(class, start, lanes.own_index, quorums));
         }
-        lanes.assign_roles();
         lanes
     }
 
@@ -217,30 +174,17 @@ impl Lanes {
     }
 
     /// Keeps the lanes of the remaining voters, with their running jobs, for the next epoch.
-    pub fn enter_next_epoch(
-        &mut self,
-        quorums: Quorums,
-        table: OverlayTable,
-        own_index: usize,
-        voter_map: &VoterMap,
-    ) {
-        let lanes = std::mem::take(&mut self.lanes).into_lanes();
-        let lanes = lanes.filter_map(|(id, lane)| Some((voter_map.translate_lane(id)?, lane))).collect();
+    pub fn enter_next_epoch(&mut self, quorums: Quorums, own_index: usize, voter_map: &VoterMap) {
+        let lanes = std::mem::take(&mut self.lanes);
+        self.lanes = voter_map.translate_values(lanes, 2, || self.build_lane(0, Hash::ZERO));
         self.senders.iter_mut().for_each(|sender| sender.translate_voters(own_index, voter_map));
-        let translate_commit = |(id, (range, salt)): (LaneId, PulledRange)| {
-            voter_map.translate_lane(id).map(|lane| (lane, (LaneRange { lane, ..range }, salt)))
-        };
-        self.pulled_commits =
-            std::mem::take(&mut self.pulled_commits).into_iter().filter_map(translate_commit).collect();
-        (self.replaced, self.parking, self.leaders) = Default::default();
-        let was_hub = self.table.is_hub(self.own_index);
-        (self.epoch, self.quorums, self.table, self.own_index) = (self.epoch + 1, quorums, table, own_index);
-        self.arrange_lanes(lanes, 0);
-        self.restart_if_demoted(was_hub);
+        (self.replaced, self.parking) = Default::default();
+        self.reported = (None, vec![0; self.lanes.len()]);
+        (self.epoch, self.quorums, self.own_index) = (self.epoch + 1, quorums, own_index);
     }
 
     pub fn is_active(&self) -> bool {
-        !self.senders.is_empty()
+        !self.lanes.is_empty()
     }
 
     pub fn set_limits(&mut self, limits: &LoadLimits) {
@@ -254,23 +198,29 @@ impl Lanes {
     }
 
     fn get_own_lane(&self, class: SizeClass) -> &Lane {
-        &self.lanes[LaneId::new(self.own_index, class)]
+        &self.lanes[LaneId::new(self.own_index, class).get_index()]
     }
 
     fn list_own_lanes(&self) -> impl Iterator<Item = (&Sender, &Lane)> {
-        std::iter::zip(&self.senders, self.lanes.list_owned(self.own_index))
+        std::iter::zip(&self.senders, self.lanes.iter().skip(2 * self.own_index))
     }
 
     fn list_own_lanes_mut(&mut self) -> impl Iterator<Item = (&mut Sender, &mut Lane)> {
-        std::iter::zip(&mut self.senders, self.lanes.list_owned_mut(self.own_index))
+        std::iter::zip(&mut self.senders, self.lanes.iter_mut().skip(2 * self.own_index))
     }
 
     pub fn count_unresolved_bytes(&self, lane: LaneId) -> u64 {
-        self.lanes.get(lane).map_or(0, |lane| lane.get_received_end() - lane.get_resolved_end())
+        self.lanes.get(lane.get_index()).map_or(0, |lane| lane.get_received_end() - lane.get_resolved_end())
+    }
+
+    pub fn has_own_large_work(&self) -> bool {
+        self.count_unresolved_bytes(LaneId::new(self.own_index, SizeClass::Large)) > 0
     }
 
     pub fn has_unused_batch(&self, id: LaneId) -> bool {
-        self.lanes.get(id).is_some_and(|lane| lane.has_unused_batch(get_max_batch_bytes(id.class)))
+        self.lanes
+            .get(id.get_index())
+            .is_some_and(|lane| lane.has_unused_batch(get_max_batch_bytes(id.class)))
     }
 
     /// Returns true if a lane seems to carry the large `batch`. An owner can feign that.
@@ -278,7 +228,11 @@ impl Lanes {
         let mut prefix = [0; COMPARED_PREFIX_BYTES];
         // The write fails once `prefix` is full.
         _ = borsh::to_writer(&mut prefix[..], batch);
-        self.lanes.iter().any(|(id, lane)| id.class == SizeClass::Large && lane.carries_batch(batch, &prefix))
+        self.lanes
+            .iter()
+            .skip(SizeClass::Large as usize)
+            .step_by(2)
+            .any(|lane| lane.carries_batch(batch, &prefix))
     }
 
     pub fn has_own_work(&self) -> bool {
@@ -286,25 +240,24 @@ impl Lanes {
     }
 
     pub fn has_unordered_batches(&self) -> bool {
-        self.lanes.iter().any(|(_, lane)| lane.get_ordered_end() < lane.get_verified_end())
+        self.lanes.iter().any(|lane| lane.get_ordered_end() < lane.get_verified_end())
     }
 
-    /// Returns the new bytes, and those that the owner has abandoned unused. Only a hub has a small lane.
+    /// Returns the new bytes, and those that the owner has abandoned unused.
     pub fn receive_data(&mut self, owner: usize, data: &LaneData, now_us: u64) -> (usize, u64) {
-        let (id, mut abandoned_bytes) = (LaneId::new(owner, data.class), 0);
+        let (index, mut abandoned_bytes) = (LaneId::new(owner, data.class).get_index(), 0);
         let max_bytes = 2 * self.compute_max_unresolved_bytes(data.class);
-        let is_owner = data.class == SizeClass::Large || self.table.is_hub(owner);
-        let Some(lane) = self.lanes.get_mut(id).filter(|_| is_owner && data.start < MAX_POSITION) else {
+        let Some(lane) = self.lanes.get_mut(index).filter(|_| data.start < MAX_POSITION) else {
             return (0, 0);
         };
         if let Some(prefix_hash) = data.prefix_hash.filter(|hash| lane.find_hash(data.start) != Some(*hash)) {
             abandoned_bytes = lane.count_unused_bytes() + lane.references.count_waiting_bytes();
-            if abandoned_bytes > 0 && self.replaced.contains_key(&id) {
+            if abandoned_bytes > 0 && self.replaced.contains_key(&index) {
                 return (0, 0);
             }
             self.generation = self.generation.wrapping_add(1);
             let previous = std::mem::replace(lane, Lane::new(data.start, prefix_hash, self.generation));
-            self.replaced.extend((abandoned_bytes > 0).then_some((id, (previous, now_us))));
+            self.replaced.extend((abandoned_bytes > 0).then_some((index, (previous, now_us))));
         }
         (lane.receive_data(data, max_bytes), abandoned_bytes)
     }
@@ -316,12 +269,16 @@ impl Lanes {
     }
 
     pub fn has_unverified_batches(&self) -> bool {
-        self.lanes.iter().any(|(id, lane)| lane.measure_unverified(1, get_max_batch_bytes(id.class)) > 0)
+        let mut lanes = self.lanes.iter().enumerate();
+        lanes.any(|(index, lane)| {
+            lane.measure_unverified(1, get_max_batch_bytes(LaneId::from_index(index).class)) > 0
+        })
     }
 
     pub fn take_jobs(&mut self, ledger: &Ledger) -> Vec<VerificationJob> {
         let (mut jobs, mut byte_count) = (Vec::<VerificationJob>::new(), TARGET_JOB_BYTES);
-        for (id, lane) in self.lanes.iter_mut() {
+        for (index, lane) in self.lanes.iter_mut().enumerate() {
+            let id = LaneId::from_index(index);
             let Some(bytes) = lane.take_unverified(self.max_job_bytes, get_max_batch_bytes(id.class)) else {
                 continue;
             };
@@ -346,11 +303,9 @@ impl Lanes {
         for Slice { generation, content, .. } in
             result.slices.into_iter().filter(|_| result.epoch >= self.first_epoch)
         {
-            if let Some((id, lane)) =
-                self.lanes.iter_mut().find(|(_, lane)| lane.get_generation() == generation)
-            {
-                let dropped_bytes = lane.finish_verification(content, now_us);
-                rejections.extend((dropped_bytes > 0).then_some((id.owner.into(), dropped_bytes)));
+            if let Some(index) = self.lanes.iter().position(|lane| lane.get_generation() == generation) {
+                let dropped_bytes = self.lanes[index].finish_verification(content, now_us);
+                rejections.extend((dropped_bytes > 0).then_some((index / 2, dropped_bytes)));
             }
         }
         rejections
@@ -367,9 +322,7 @@ impl Lanes {
             sender.set_paused(voter, status.lanes.is_none());
             if let Some(lane_status) = status.lanes.map(|lanes| lanes[class as usize]) {
                 sender.record_status(voter, &lane_status, echo_us, now_us);
-                if let Some(lane) = self.lanes.get_mut(LaneId::new(voter, class)) {
-                    lane.raise_resolved_end(lane_status.floor);
-                }
+                self.lanes[LaneId::new(voter, class).get_index()].raise_resolved_end(lane_status.floor);
             }
         }
         self.are_acknowledgments_new = true;
@@ -377,11 +330,11 @@ impl Lanes {
 
     /// Returns the part of a status for `voter` that is not about handoffs.
     pub fn build_status(&self, voter: usize, class: SizeClass) -> LaneStatus {
-        let (own, lane) = (self.get_own_lane(class), self.lanes.get(LaneId::new(voter, class)));
+        let (own, lane) = (self.get_own_lane(class), &self.lanes[LaneId::new(voter, class).get_index()]);
         LaneStatus {
             floor: own.get_resolved_end(),
-            received_end: lane.map_or(0, Lane::get_received_end),
-            resolved_end: lane.map_or(0, Lane::get_resolved_end),
+            received_end: lane.get_received_end(),
+            resolved_end: lane.get_resolved_end(),
             ..LaneStatus::default()
         }
     }
@@ -449,10 +402,8 @@ impl Lanes {
 
     /// Returns the voters that have not been sent all that they may get now.
     pub fn list_waiting_voters(&self) -> impl Iterator<Item = usize> {
-        let has_large_work = self.count_own_bytes(SizeClass::Large) > 0;
-        let voter_count = if has_large_work { self.quorums.voter_count } else { 0 };
-        let holders = if !has_large_work && self.has_own_work() { &self.small_holders[..] } else { &[] };
-        (0..voter_count).chain(holders.iter().copied()).filter(|voter| {
+        let voter_count = if self.has_own_work() { self.quorums.voter_count } else { 0 };
+        (0..voter_count).filter(|voter| {
             self.list_own_lanes().any(|(sender, lane)| sender.find_sendable(*voter, lane).is_some())
         })
     }
@@ -469,20 +420,6 @@ impl Lanes {
             self.next_reminder_us = now_us + REPEAT_INTERVAL_US;
         }
         is_due && self.has_own_work()
-    }
-
-    /// Returns true for most reminders while the uplink is full.
-    pub fn should_skip_reminder(&mut self, outbound_queue_us: u64) -> bool {
-        let is_full = outbound_queue_us > FULL_LINK_QUEUE_US;
-        self.skipped_reminder_count =
-            (self.skipped_reminder_count + 1) % REMINDERS_PER_FULL_LINK_REMINDER * usize::from(is_full);
-        self.skipped_reminder_count > 0
-    }
-
-    /// Returns which of `group_count` groups of voters is reminded next.
-    pub fn take_reminder_turn(&mut self, group_count: usize) -> usize {
-        self.reminder_count += 1;
-        self.reminder_count % group_count.max(1)
     }
 
     /// Returns the data that `voters` may get now, each message with its recipients.
@@ -518,11 +455,16 @@ impl Lanes {
             self.next_report_us = now_us + REPEAT_INTERVAL_US;
         }
         let mut ranges = Vec::new();
-        for ((id, lane), reported_end) in std::iter::zip(self.lanes.iter(), &mut self.reported.1) {
+        for (index, (lane, reported_end)) in std::iter::zip(&self.lanes, &mut self.reported.1).enumerate() {
             let (start, end) = (lane.get_start(), lane.get_verified_end());
             if std::mem::replace(reported_end, end) != end && end > lane.get_resolved_end() {
                 let checksum = compute_checksum(&lane.get_verified_hash(), &self.salt);
-                ranges.push(LaneRange { lane: id, start, length: end - start, checksum });
+                ranges.push(LaneRange {
+                    lane: LaneId::from_index(index),
+                    start,
+                    length: end - start,
+                    checksum,
+                });
             }
         }
         (!ranges.is_empty()).then_some(Acknowledgments { epoch: self.epoch, salt: self.salt, ranges })
@@ -530,11 +472,12 @@ impl Lanes {
 
     /// Returns the records of a range, if this node holds the version that the leader has.
     fn find_records(&self, range: &LaneRange, salt: &Hash) -> Option<impl Iterator<Item = &Record>> {
-        let (id, start, end) = (range.lane, range.start, range.get_end());
+        let (index, start, end) = (range.lane.get_index(), range.start, range.get_end());
         let is_named = |hash: &Hash| compute_checksum(hash, &salt.0) == range.checksum;
         let parked = self.parking.find_record((range.lane, end));
         let parked = parked.filter(|record| record.get_start() == start && is_named(&record.hash));
-        let mut versions = self.lanes.get(id).into_iter().chain(self.replaced.get(&id).map(|(lane, _)| lane));
+        let mut versions =
+            self.lanes.get(index).into_iter().chain(self.replaced.get(&index).map(|(lane, _)| lane));
         let lane = versions.find(|lane| {
             parked.is_none()
                 && lane.find_hash(end).as_ref().is_some_and(is_named)
@@ -555,9 +498,22 @@ impl Lanes {
         Some(RangeContent { range: *range, batches, is_held: true })
     }
 
+    /// Returns the part of the pulled `content` that its lane holds. A leader can name again what this node has seen
+    /// commit and has dropped, and the lane would never pass the rest of that range.
+    pub fn find_held_part(&self, content: &RangeContent, salt: &Hash) -> Option<LaneRange> {
+        let RangeContent { range, batches, .. } = content;
+        let lane = self.lanes.get(range.lane.get_index())?;
+        let (start, end) = (lane.get_start().max(range.start), range.get_end());
+        lane.find_hash(end).filter(|hash| compute_checksum(hash, &salt.0) == range.checksum)?;
+        let records = Vec::from_iter(lane.list_records(start).take_while(|record| record.end <= end));
+        let suffix = batches.get(batches.len().checked_sub(records.len())?..)?;
+        let is_equal = std::iter::zip(records, suffix).all(|(record, batch)| record.batch == *batch);
+        is_equal.then_some(LaneRange { start, length: end - start, ..*range })
+    }
+
     /// Returns true if the end of `range` has arrived, and only waits for its verification.
     pub fn is_verifying(&self, range: &LaneRange) -> bool {
-        let lane = self.lanes.get(range.lane);
+        let lane = self.lanes.get(range.lane.get_index());
         lane.is_some_and(|lane| {
             (lane.get_verified_end() + 1..=lane.get_received_end()).contains(&range.get_end())
         })
@@ -590,7 +546,7 @@ impl Lanes {
     pub fn record_cut(&mut self, ranges: &[LaneRange]) {
         for range in ranges {
             self.lanes
-                .get_mut(range.lane)
+                .get_mut(range.lane.get_index())
                 .into_iter()
                 .for_each(|lane| lane.references.record_named(range.get_end()));
         }
@@ -621,7 +577,7 @@ impl Lanes {
             self.parking.remove_record((range.lane, range.get_end()));
             let max_bytes = self.compute_max_unresolved_bytes(range.lane.class);
             self.lanes
-                .get_mut(range.lane)
+                .get_mut(range.lane.get_index())
                 .into_iter()
                 .for_each(|lane| lane.record_used(range.get_end(), max_bytes));
         }
@@ -634,7 +590,7 @@ impl Lanes {
     pub fn record_ordered(&mut self, ranges: &[LaneRange]) {
         for range in ranges {
             self.lanes
-                .get_mut(range.lane)
+                .get_mut(range.lane.get_index())
                 .into_iter()
                 .for_each(|lane| lane.record_ordered(range.start, range.get_end()));
         }
@@ -643,7 +599,7 @@ impl Lanes {
     pub fn record_committed(&mut self, ranges: &[LaneRange]) {
         for range in ranges {
             self.lanes
-                .get_mut(range.lane)
+                .get_mut(range.lane.get_index())
                 .into_iter()
                 .for_each(|lane| lane.record_committed(range.start, range.get_end()));
         }
@@ -651,24 +607,23 @@ impl Lanes {
 
     /// Runs after a commit whose cut this node has not used. Any held batch may have been in it.
     pub fn record_unknown_commit(&mut self) {
-        self.lanes.iter_mut().for_each(|(_, lane)| lane.record_used(lane.get_received_end(), 0));
+        self.lanes.iter_mut().for_each(|lane| lane.record_used(lane.get_received_end(), 0));
     }
 
     /// Runs after a catch-up has skipped blocks. Keeps what `later_ranges` name, and what later cuts may name.
     pub fn record_skipped_blocks<'a>(&mut self, later_ranges: impl Iterator<Item = &'a LaneRange>) {
-        let mut kept_starts = Vec::from_iter(self.lanes.iter().map(|(_, lane)| lane.get_resolved_end()));
+        let mut kept_starts = Vec::from_iter(self.lanes.iter().map(Lane::get_resolved_end));
         for range in later_ranges {
-            if let Some(index) = self.lanes.find_index(range.lane) {
-                kept_starts[index] = range.start.min(kept_starts[index]);
+            if let Some(start) = kept_starts.get_mut(range.lane.get_index()) {
+                *start = range.start.min(*start);
             }
         }
-        std::iter::zip(self.lanes.iter_mut(), kept_starts)
-            .for_each(|((_, lane), start)| lane.record_skip(start));
+        std::iter::zip(&mut self.lanes, kept_starts).for_each(|(lane, start)| lane.record_skip(start));
     }
 
     /// Ordered ends fall back to the committed ones. The caller then records the new branch.
     pub fn rewind_ordered_ends(&mut self) {
-        self.lanes.iter_mut().for_each(|(_, lane)| lane.rewind_ordered_end());
+        self.lanes.iter_mut().for_each(Lane::rewind_ordered_end);
     }
 
     pub fn restart_timers(&mut self) {
@@ -690,6 +645,5 @@ impl Lanes {
             *lane = Lane::new(start, Hash::ZERO, generation);
             *sender = Sender::new(class, start, own_index, quorums);
         }
-        self.assign_roles();
     }
 }

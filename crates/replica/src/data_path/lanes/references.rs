@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use super::{DueReference, Forwarding, Lanes, MAX_LARGE_BATCH_BYTES, lane::LENGTH_PREFIX_BYTES};
-use crate::{ContentId, LaneData, LaneId, LaneRange, LaneReference, MAX_SMALL_BATCH_BYTES, SizeClass};
+use crate::{ContentId, LaneData, LaneId, LaneRange, LaneReference, MAX_DIRECT_BATCH_BYTES, SizeClass};
 
 /// For each lane. The owner repeats the later ones.
 const MAX_REFERENCE_COUNT: usize = 16;
@@ -42,10 +42,6 @@ impl Reference {
 }
 
 impl References {
-    pub fn has_references(&self) -> bool {
-        !self.0.is_empty()
-    }
-
     pub fn record_named(&mut self, end: u64) {
         self.0.iter_mut().for_each(|reference| reference.is_named |= reference.get_end() <= end);
     }
@@ -61,7 +57,7 @@ impl Lanes {
     pub fn receive_reference(&mut self, owner: usize, reference: &LaneReference, now_us: u64) -> bool {
         let &LaneReference { start, id, min_bytes_per_s, is_delayed, .. } = reference;
         let max_bytes = 2 * self.compute_max_unresolved_bytes(SizeClass::Large);
-        let Some(lane) = self.lanes.get_mut(LaneId::new(owner, SizeClass::Large)) else {
+        let Some(lane) = self.lanes.get_mut(LaneId::new(owner, SizeClass::Large).get_index()) else {
             return false;
         };
         let (received_end, max_end) = (lane.get_received_end(), lane.get_start() + max_bytes);
@@ -72,7 +68,7 @@ impl Lanes {
             return false;
         }
         let end = start.saturating_add(id.length.into());
-        let is_accepted = (MAX_SMALL_BATCH_BYTES..=LENGTH_PREFIX_BYTES + MAX_LARGE_BATCH_BYTES)
+        let is_accepted = (MAX_DIRECT_BATCH_BYTES..=LENGTH_PREFIX_BYTES + MAX_LARGE_BATCH_BYTES)
             .contains(&(id.length as usize))
             && references.back().map_or((start..end).contains(&received_end), |last| last.get_end() == start)
             && references.len() < MAX_REFERENCE_COUNT
@@ -91,13 +87,13 @@ impl Lanes {
     }
 
     pub fn has_references(&self) -> bool {
-        self.lanes.iter().any(|(_, lane)| !lane.references.0.is_empty())
+        self.lanes.iter().any(|lane| !lane.references.0.is_empty())
     }
 
     /// Returns the owner, the id and the least rate of each batch that a lane lacks.
     pub fn list_references(&self) -> impl Iterator<Item = (usize, ContentId, u64)> {
-        self.lanes.iter().flat_map(|(id, lane)| {
-            let owner = id.owner.into();
+        self.lanes.iter().enumerate().flat_map(|(index, lane)| {
+            let owner = LaneId::from_index(index).owner.into();
             lane.references.0.iter().map(move |reference| (owner, reference.id, reference.min_bytes_per_s))
         })
     }
@@ -109,9 +105,15 @@ impl Lanes {
         now_us: u64,
     ) -> Vec<Growth> {
         let (epoch, mut growths) = (self.epoch, Vec::new());
-        for (id, lane) in self.lanes.iter_mut().filter(|(_, lane)| !lane.references.0.is_empty()) {
+        for (index, lane) in
+            self.lanes.iter_mut().enumerate().filter(|(_, lane)| !lane.references.0.is_empty())
+        {
             let References(mut references) = std::mem::take(&mut lane.references);
-            let mut growth = Growth { owner: id.owner.into(), byte_count: 0, has_complete_batch: false };
+            let mut growth = Growth {
+                owner: LaneId::from_index(index).owner.into(),
+                byte_count: 0,
+                has_complete_batch: false,
+            };
             for reference in &mut references {
                 let (bytes, start) = (get_bytes(&reference.id), lane.get_received_end());
                 reference.held_bytes = bytes.len() as u64;
@@ -144,7 +146,7 @@ impl Lanes {
 
     /// Returns true if downloads will bring the end of `range`, and have brought most of it.
     pub fn is_downloading(&self, range: &LaneRange) -> bool {
-        self.lanes.get(range.lane).is_some_and(|lane| {
+        self.lanes.get(range.lane.get_index()).is_some_and(|lane| {
             lane.references.0.iter().any(|reference| reference.get_end() == range.get_end())
                 && lane.get_received_end() + lane.references.count_waiting_bytes()
                     >= range.start + range.length / 2

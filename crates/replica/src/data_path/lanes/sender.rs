@@ -29,8 +29,6 @@ const MIN_WINDOW_BYTES: u64 = 1 << 10;
 const MIN_TOTAL_BYTES: u64 = 30 << 10;
 /// By class, the first windows of all lanes together, so that a link gets the same burst however many voters there are.
 const INITIAL_TOTAL_BYTES: [u64; 2] = [128 << 10, 32 << 10];
-/// With trees, an acknowledgment waits for rarer packets, and a hub's link carries each block several times anyway.
-const TREE_WINDOW_FACTOR: u64 = 3;
 /// Beyond its window, a slow peer gets what blocks have named, up to this many windows.
 const MAX_WINDOWS_IN_FLIGHT: u64 = 4;
 const MIN_IN_FLIGHT_BYTES: u64 = 64 << 10;
@@ -40,18 +38,8 @@ const LARGE_PACKETS_PER_WINDOW: u64 = 4;
 /// Bounds what a peer gains by claiming losses.
 const MIN_REWIND_INTERVAL_US: u64 = 100_000;
 
-/// Whether a voter gets the lane, and whether its acknowledgments count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Role {
-    #[default]
-    Counted,
-    Uncounted,
-    Omitted,
-}
-
 #[derive(Clone, Copy, Debug, Default)]
 struct Cursor {
-    role: Role,
     /// `None` until the peer has been sent a prefix hash.
     sent_end: Option<u64>,
     /// Where the last prefix hash has started the peer.
@@ -73,8 +61,6 @@ pub(super) struct Sender {
     bytes: Vec<u8>,
     bytes_start: u64,
     referenced: ReferencedBatches,
-    /// A larger batch is sent as a reference.
-    pub max_direct_bytes: usize,
     /// By voter index. The own one is unused.
     cursors: Vec<Cursor>,
     own_index: usize,
@@ -97,16 +83,13 @@ pub(super) struct Sender {
 
 impl Sender {
     pub fn new(class: SizeClass, start: u64, own_index: usize, quorums: Quorums) -> Self {
-        let factor =
-            if quorums.hub_count.is_some() && class == SizeClass::Small { TREE_WINDOW_FACTOR } else { 1 };
         let [min_bytes, initial_bytes] = [MIN_TOTAL_BYTES, INITIAL_TOTAL_BYTES[class as usize]]
-            .map(|total_bytes| MIN_WINDOW_BYTES.max(factor * total_bytes / quorums.count_owners() as u64));
+            .map(|total_bytes| MIN_WINDOW_BYTES.max(total_bytes / quorums.voter_count as u64));
         Self {
             class,
             bytes: Vec::new(),
             bytes_start: start,
             referenced: ReferencedBatches::default(),
-            max_direct_bytes: MAX_DIRECT_BATCH_BYTES,
             cursors: vec![Cursor::default(); quorums.voter_count],
             own_index,
             initial_bytes,
@@ -123,7 +106,7 @@ impl Sender {
     }
 
     pub fn translate_voters(&mut self, own_index: usize, voter_map: &VoterMap) {
-        self.cursors = voter_map.translate_values(std::mem::take(&mut self.cursors));
+        self.cursors = voter_map.translate_values(std::mem::take(&mut self.cursors), 1, Cursor::default);
         self.cursors.iter_mut().for_each(|cursor| cursor.next_rewind_us = 0);
         self.own_index = own_index;
     }
@@ -214,7 +197,7 @@ impl Sender {
         }
         let (start, offset) = (self.get_end(), self.bytes.len());
         borsh::to_writer(&mut self.bytes, batch).expect("a batch has fewer than 2^32 bytes");
-        if batch.get_encoded_length() > self.max_direct_bytes {
+        if batch.get_encoded_length() > MAX_DIRECT_BATCH_BYTES {
             self.referenced.push_batch(start, self.bytes[offset..].to_vec(), now_us);
         }
     }
@@ -232,19 +215,7 @@ impl Sender {
     /// Runs when a connection to `voter` opens or closes.
     pub fn reset_cursor(&mut self, voter: usize, lane: &Lane) {
         let sent_end = self.cursors[voter].sent_end.filter(|sent_end| *sent_end > lane.get_start());
-        let role = self.cursors[voter].role;
-        self.cursors[voter] =
-            Cursor { role, sent_end, is_interrupted: sent_end.is_some(), ..Cursor::default() };
-    }
-
-    /// A voter that has been omitted starts again at the oldest uncommitted batch.
-    pub fn set_roles(&mut self, get_role: impl Fn(usize) -> Role) {
-        for (voter, cursor) in self.cursors.iter_mut().enumerate() {
-            cursor.role = get_role(voter);
-            if cursor.role == Role::Omitted {
-                *cursor = Cursor { role: Role::Omitted, ..Cursor::default() };
-            }
-        }
+        self.cursors[voter] = Cursor { sent_end, is_interrupted: sent_end.is_some(), ..Cursor::default() };
     }
 
     pub fn set_paused(&mut self, voter: usize, is_paused: bool) {
@@ -272,28 +243,17 @@ impl Sender {
     /// Updates the quorum's end, and returns the position that more than f voters have seen commit.
     pub fn count_acknowledgments(&mut self, quorums: Quorums) -> u64 {
         let others = self.cursors.iter().enumerate().filter(|(voter, _)| *voter != self.own_index);
-        let cursors = others.map(|(_, cursor)| cursor).filter(|cursor| cursor.role == Role::Counted);
-        // With trees, half of the hubs and the owner are a majority of them.
-        let hub_count = quorums.hub_count.filter(|_| self.class == SizeClass::Small).map(|count| count / 2);
-        let quorum_end = select_reached_value(
-            cursors.clone().map(|cursor| cursor.received_end),
-            hub_count.unwrap_or(quorums.quorum - 1),
-        );
+        let cursors = others.map(|(_, cursor)| cursor);
+        let quorum_end =
+            select_reached_value(cursors.clone().map(|cursor| cursor.received_end), quorums.quorum - 1);
         self.quorum_end = self.quorum_end.max(quorum_end);
-        select_reached_value(
-            cursors.map(|cursor| cursor.resolved_end),
-            hub_count.unwrap_or(quorums.fault_bound + 1),
-        )
+        select_reached_value(cursors.map(|cursor| cursor.resolved_end), quorums.fault_bound + 1)
     }
 
     /// Returns the positions that `voter` may be sent now.
     pub fn find_sendable(&self, voter: usize, lane: &Lane) -> Option<std::ops::Range<u64>> {
         let (cursor, window_bytes) = (&self.cursors[voter], self.window.get_size());
-        if cursor.role == Role::Omitted
-            || cursor.is_paused
-            || cursor.is_interrupted
-            || voter == self.own_index
-        {
+        if cursor.is_paused || cursor.is_interrupted || voter == self.own_index {
             return None;
         }
         let (start, base) = match cursor.sent_end {

@@ -8,7 +8,6 @@ const OWNER: usize = 0;
 const LEADER: usize = 1;
 const SALT: Hash = Hash([9; 32]);
 const LIMITS: CutLimits = CutLimits {
-    packet_wait_us: 0,
     credit_bytes: 1 << 20,
     optimistic_bytes: 16 << 10,
     block_bytes: 1 << 20,
@@ -17,7 +16,7 @@ const LIMITS: CutLimits = CutLimits {
 };
 
 fn build_lanes(own_index: usize) -> Lanes {
-    Lanes::new(0, QUORUMS, Default::default(), Some(own_index), Hash([own_index as u8 + 1; 32]))
+    Lanes::new(0, QUORUMS, Some(own_index), Hash([own_index as u8 + 1; 32]))
 }
 
 /// Returns a batch with `transfer_count` transfers for each character.
@@ -61,7 +60,7 @@ fn build_receiver(own_index: usize, batches: &[SignedBatch]) -> Lanes {
 }
 
 fn get_lane(lanes: &Lanes, class: SizeClass) -> &Lane {
-    &lanes.lanes[LaneId::new(OWNER, class)]
+    &lanes.lanes[LaneId::new(OWNER, class).get_index()]
 }
 
 fn join_held_ids(lanes: &Lanes) -> String {
@@ -119,9 +118,9 @@ fn extreme_positions_change_nothing() {
             receive_data(&mut lanes, &LaneData { start, ..build_data(&build_batches("b", 1)) }),
             (0, 0)
         );
-        for owner in [0, u16::MAX] {
+        for owner in [0, u8::MAX] {
             let range = LaneRange {
-                lane: LaneId::new(owner.into(), SizeClass::Small),
+                lane: LaneId { owner, class: SizeClass::Small },
                 start,
                 length: start,
                 checksum: 0,
@@ -158,7 +157,7 @@ fn the_result_of_a_job_counts_only_for_the_lane_that_it_was_taken_from() {
     let restart_lane: fn(&mut Lanes) =
         |lanes| _ = receive_data(lanes, &LaneData { start: 9, ..build_data(&build_batches("b", 1)) });
     let enter_next_epoch: fn(&mut Lanes) = |lanes| {
-        *lanes = Lanes::new(1, QUORUMS, Default::default(), Some(LEADER), SALT);
+        *lanes = Lanes::new(1, QUORUMS, Some(LEADER), SALT);
         receive_data(lanes, &build_data(&build_batches("b", 1)));
     };
     for (change_lane, expected) in
@@ -370,8 +369,7 @@ fn record_acknowledgments(cutter: &mut Cutter, transfer_count: usize, acknowledg
 /// Returns a leader that holds `ids`.
 fn build_leader(ids: &str, transfer_count: usize, acknowledged: [&str; 2]) -> (Lanes, Cutter) {
     let lanes = build_receiver(LEADER, &build_batches(ids, transfer_count));
-    let mut cutter = Cutter::default();
-    cutter.set_lanes(&lanes);
+    let mut cutter = Cutter::new(&lanes);
     record_acknowledgments(&mut cutter, transfer_count, acknowledged, 0);
     (lanes, cutter)
 }
@@ -496,7 +494,7 @@ fn skipped_successors_can_be_named_again_until_they_expire() {
 /// Busy processors or a longer route cause such a delay on an empty link.
 #[test]
 fn a_lasting_delay_leaves_each_lane_of_four_voters_a_window_of_several_packets() {
-    let quorums = super::Quorums { voter_count: 4, quorum: 3, fault_bound: 1, hub_count: None };
+    let quorums = super::Quorums { voter_count: 4, quorum: 3, fault_bound: 1 };
     for class in SizeClass::ALL {
         let (mut sender, lane) =
             (super::Sender::new(class, 1, 0, quorums), super::Lane::new(1, Hash::ZERO, 0));
@@ -520,15 +518,10 @@ fn a_running_job_follows_its_lane_across_a_boundary_unless_the_lanes_restart() {
         let jobs = lanes.take_jobs(&build_ledger());
         if is_continued {
             let indexes = [2, 1, 0].into_iter().chain(3..QUORUMS.voter_count);
-            lanes.enter_next_epoch(
-                QUORUMS,
-                Default::default(),
-                LEADER,
-                &VoterMap(indexes.map(Some).collect()),
-            );
+            lanes.enter_next_epoch(QUORUMS, LEADER, &VoterMap(indexes.map(Some).collect()));
         } else {
             // The same seed gives the same generations, so only the epoch tells the jobs apart.
-            lanes = Lanes::new(1, QUORUMS, Default::default(), Some(LEADER), Hash([LEADER as u8 + 1; 32]));
+            lanes = Lanes::new(1, QUORUMS, Some(LEADER), Hash([LEADER as u8 + 1; 32]));
             receive_data(&mut lanes, &data);
             assert_eq!(lanes.take_jobs(&build_ledger()).len(), 1);
         }

@@ -14,7 +14,7 @@ pub(super) const QUEUE_MEMORY_US: u64 = 500_000;
 const MIN_AVOIDANCE_US: u64 = 1_000_000;
 const MAX_AVOIDANCE_US: u64 = 64_000_000;
 /// How much shorter than the own lane a near one, and a far one, must be to get a batch.
-pub(crate) const NEAR_PENALTY_BYTES: u64 = 15 << 10;
+const NEAR_PENALTY_BYTES: u64 = 15 << 10;
 const FAR_PENALTY_BYTES: u64 = 25 << 10;
 /// Among equal lanes, one that has never been late is chosen.
 const FAILED_PENALTY_BYTES: u64 = 1 << 10;

@@ -12,8 +12,8 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use abandoned::AbandonedBatches;
+pub(crate) use carriers::Route;
 use carriers::{Carriers, QUEUE_MEMORY_US};
-pub(crate) use carriers::{NEAR_PENALTY_BYTES, Route};
 use chains::AllowedCarriers;
 pub(crate) use entries::EntryId;
 use entries::{Debtor, Entries, Entry, State};
@@ -332,13 +332,6 @@ impl Outbox {
     pub fn repeat_entry(&mut self, id: EntryId, now_us: u64) {
         if self.entries.find_entry(&id).is_some_and(|entry| matches!(entry.state, State::Placed { .. })) {
             self.schedule_entry(id, now_us);
-        }
-    }
-
-    pub fn find_carrier(&self, id: &EntryId) -> Option<BankId> {
-        match self.entries.find_entry(id)?.state {
-            State::Placed { carrier, .. } => Some(carrier),
-            _ => None,
         }
     }
 

@@ -239,11 +239,6 @@ impl Pacemaker {
         }
     }
 
-    /// Runs for a later table of the current view. Returns true if the view's timers start again.
-    pub(super) fn record_repair(&mut self, context: &ViewContext) -> bool {
-        self.timers.record_repair(context)
-    }
-
     /// Runs after a commit in the current view. `oldest_pending_us` is the arrival of its oldest uncommitted block.
     pub(super) fn record_commit(&mut self, context: &ViewContext, oldest_pending_us: Option<u64>) {
         self.timers.record_commit(context, oldest_pending_us);
@@ -352,7 +347,7 @@ impl Pacemaker {
             return None;
         }
         // Correct leaders step down by themselves, which spares a complaint from every voter.
-        let is_for_leaders = context.has_timeout_collector && self.view.next_handover_request_us.is_none();
+        let is_for_leaders = context.uses_relays && self.view.next_handover_request_us.is_none();
         if !is_for_leaders {
             self.handovers.record_request(context.own_bank, fence);
         }
@@ -378,11 +373,7 @@ impl Pacemaker {
             .take_while(|view| leaders.is_suspected(leaders.find_leader(*view), context.base_timeout_us));
         let through_view = skipped_views.last().unwrap_or(first_view);
         // The timeout says as much, and reaches every voter unless the view ends soon.
-        if context.has_timeout_collector
-            && context.has_timed_out
-            && through_view == view
-            && !context.is_leader()
-        {
+        if context.uses_relays && context.has_timed_out && through_view == view && !context.is_leader() {
             return actions;
         }
         let is_due = |sent: Complaint| {

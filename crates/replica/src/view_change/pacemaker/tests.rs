@@ -67,13 +67,7 @@ fn each_cause_leads_to_a_complaint_at_its_time() {
         ("a node that lags", |fixture| fixture.context.is_following = false, None),
         (
             "relays after a certificate",
-            |fixture| {
-                (
-                    fixture.context.uses_relays,
-                    fixture.context.has_timeout_collector,
-                    fixture.context.is_certified,
-                ) = (true, true, true)
-            },
+            |fixture| (fixture.context.uses_relays, fixture.context.is_certified) = (true, true),
             Some((TIMEOUT_MS * 3 / 2, OverdueCommit, 1)),
         ),
         (
@@ -178,9 +172,9 @@ fn a_timeout_does_not_wait_without_lanes_or_after_a_timer_has_expired() {
 
 #[test]
 fn a_fenced_voter_asks_the_leaders_first_only_with_relays() {
-    for (has_timeout_collector, expected_ms) in [(false, 100), (true, 3 * TIMEOUT_MS)] {
+    for (uses_relays, expected_ms) in [(false, 100), (true, 3 * TIMEOUT_MS)] {
         let mut fixture = Fixture::new();
-        fixture.context.has_timeout_collector = has_timeout_collector;
+        fixture.context.uses_relays = uses_relays;
         let mut poll_at = |now_ms: u64, fence| {
             fixture
                 .pacemaker
@@ -189,7 +183,7 @@ fn a_fenced_voter_asks_the_leaders_first_only_with_relays() {
         assert_eq!(poll_at(0, 0), None);
         assert_eq!(
             poll_at(0, 2),
-            Some(ViewAction::RequestHandover { fence: 2, is_for_leaders: has_timeout_collector })
+            Some(ViewAction::RequestHandover { fence: 2, is_for_leaders: uses_relays })
         );
         assert_eq!(poll_at(expected_ms - 1, 2), None);
         assert_eq!(

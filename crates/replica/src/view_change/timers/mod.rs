@@ -17,16 +17,12 @@ use crate::data_path::{
     timing::select_reached_value,
     waits::{WaitLimits, Waits},
 };
-use crate::peers::rate_limit::RateLimit;
 
 /// A view has stalled if a block stays uncommitted for this long beyond two view timeouts. Voters that hold a
 /// slow block thus complain, and back off, first.
 const STALL_MARGIN_US: u64 = 1_500_000;
 /// A node whose own links have queues may cause its delays itself, so it waits this many times longer for a handover.
 const QUEUED_HANDOVER_FACTOR: u64 = 8;
-/// With trees, this many repairs restart a view's commit timer: two swaps and the fallback. One more may in each interval.
-const REPAIR_BURST: u64 = 3;
-const REPAIR_INTERVAL_US: u64 = 5_000_000;
 
 /// The timers that have expired at one review.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,9 +49,6 @@ pub(super) struct ViewTimers {
     waiting_since_us: Option<u64>,
     has_commit_timer_expired: bool,
     has_work_timer_expired: bool,
-    repair_budget: RateLimit,
-    /// The last repair has moved the start of the commit timer here, also for the blocks that waited then.
-    min_waiting_since_us: u64,
     /// When the first timer of the current view expired.
     expiry_us: u64,
     commit_backoff: ViewBackoff,
@@ -76,7 +69,6 @@ impl ViewTimers {
     pub fn reset_view(&mut self, now_us: u64) {
         (self.waiting_since_us, self.has_commit_timer_expired, self.has_work_timer_expired) =
             (Some(now_us), false, false);
-        self.repair_budget = RateLimit::default();
     }
 
     /// Runs when this node begins to take part in the view of `context`.
@@ -129,17 +121,6 @@ impl ViewTimers {
         self.waiting_since_us = Some(now_us);
     }
 
-    /// Runs when the leader has repaired the trees. Returns true if that has extended the commit timer.
-    pub fn record_repair(&mut self, context: &ViewContext) -> bool {
-        let min_wait_us = self.compute_view_timeout_us(context) / 4;
-        let is_extended = self.has_waited_for(min_wait_us, context.now_us)
-            && self.repair_budget.try_acquire(context.now_us, REPAIR_INTERVAL_US, REPAIR_BURST);
-        if is_extended {
-            (self.waiting_since_us, self.min_waiting_since_us) = (Some(context.now_us), context.now_us);
-        }
-        is_extended
-    }
-
     /// `wait_us` is the time from the start of the view of `leader` to its first cut.
     pub fn record_first_cut(&mut self, leader: BankId, wait_us: u64) {
         let waits_us = &mut self.first_cut_waits_us;
@@ -161,9 +142,8 @@ impl ViewTimers {
         }
         // Otherwise a leader could keep many blocks waiting, and commit one in each timeout.
         let grace_us = if context.has_lanes { self.compute_view_timeout_us(context) / 4 } else { u64::MAX };
-        self.waiting_since_us = oldest_pending_us.map(|since_us| {
-            since_us.saturating_add(grace_us).clamp(self.min_waiting_since_us, context.now_us)
-        });
+        self.waiting_since_us =
+            oldest_pending_us.map(|since_us| context.now_us.min(since_us.saturating_add(grace_us)));
     }
 
     pub fn measure_commit_wait_us(&self, now_us: u64) -> u64 {
@@ -179,25 +159,14 @@ impl ViewTimers {
         self.has_waited_for(2 * self.compute_view_timeout_us(context) + STALL_MARGIN_US, context.now_us)
     }
 
-    /// With trees, a voter below a failed parent sees no block. Its work then says nothing about the leader.
-    fn is_repair_possible(&self, context: &ViewContext) -> bool {
-        let timeout_us = self.compute_view_timeout_us(context);
-        context.has_lanes
-            && context.has_timeout_collector
-            && context.now_us < context.view_started_us.max(self.min_waiting_since_us) + 2 * timeout_us
-    }
-
     /// Runs at a follower.
     pub fn poll_expiry(&mut self, context: &ViewContext) -> Expiry {
         let timeout_us = self.compute_view_timeout_us(context);
         // Everything after a view's first block passes through relays, which the leader may have to replace twice.
-        // With trees that holds for the first block, because a voter below a failed parent learns late of a repair.
-        let has_margin = context.has_timeout_collector && context.is_certified == context.uses_relays;
-        let limit_us = if has_margin { timeout_us * 3 / 2 } else { timeout_us };
-        let (has_overdue_commit, has_overdue_work) = (
-            self.has_waited_for(limit_us, context.now_us),
-            self.lateness.is_overdue() && !self.is_repair_possible(context),
-        );
+        let limit_us =
+            if context.uses_relays && context.is_certified { timeout_us * 3 / 2 } else { timeout_us };
+        let (has_overdue_commit, has_overdue_work) =
+            (self.has_waited_for(limit_us, context.now_us), self.lateness.is_overdue());
         let is_first = (has_overdue_commit || has_overdue_work) && !self.has_expired();
         self.has_commit_timer_expired |= has_overdue_commit;
         self.has_work_timer_expired |= has_overdue_work;
@@ -221,8 +190,6 @@ impl ViewTimers {
     fn find_reduced_limit_us(&self, context: &ViewContext) -> Option<u64> {
         let is_reduced = (1..=context.fault_bound.into()).contains(&self.failed_view_count)
             && context.has_lanes
-            // With trees the first block can need a repair.
-            && !context.has_timeout_collector
             && is_view_recent(context)
             && self.work_backoff.get_factor() == 1
             && self.has_fast_links(context);

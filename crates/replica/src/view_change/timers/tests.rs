@@ -45,29 +45,6 @@ fn up_to_f_leaders_after_a_failed_one_get_less_time_unless_links_are_slow() {
 }
 
 #[test]
-fn three_repairs_in_a_view_extend_the_commit_timer() {
-    // The times of the repairs in ms, and the expected expiry.
-    let cases: [(&[u64], u64); 4] = [(&[], 300), (&[70], 300), (&[200], 500), (&[200, 400, 600, 800], 900)];
-    for (repairs_ms, expected_ms) in cases {
-        let mut timers = ViewTimers::default();
-        let mut context = start_view(&mut timers, 0, 0);
-        for time_ms in repairs_ms {
-            context.now_us = 1000 * time_ms;
-            timers.record_repair(&context);
-        }
-        // A commit that leaves an old block pending takes nothing back.
-        if expected_ms > 300 {
-            timers.record_commit(&context, Some(0));
-        }
-        assert_eq!(
-            run_until_expiry(&mut timers, &mut context, false) / 10,
-            expected_ms / 10,
-            "{repairs_ms:?}"
-        );
-    }
-}
-
-#[test]
 fn one_late_first_cut_does_not_move_the_median() {
     let mut timers = ViewTimers::default();
     for (index, wait_us) in [(0, 10_000), (1, 900_000), (1, 900_000), (2, 20_000)] {

@@ -47,8 +47,6 @@ pub(crate) struct Sources<'a> {
     pub own_bank: BankId,
     pub other_voters: &'a [BankId],
     pub is_connected: &'a dyn Fn(BankId) -> bool,
-    /// With trees, an owner may be a leaf whose link could not carry a hub's share.
-    pub has_single_root: bool,
 }
 
 #[derive(Debug)]
@@ -93,13 +91,7 @@ impl Download {
     fn new(demand: &Demand, sources: &Sources) -> Self {
         let voters = [sources.other_voters, &[sources.own_bank]].concat();
         Self {
-            ancestors: tree::list_ancestors(
-                demand.id,
-                &voters,
-                demand.owner,
-                sources.own_bank,
-                sources.has_single_root,
-            ),
+            ancestors: tree::list_ancestors(demand.id, &voters, demand.owner, sources.own_bank),
             source: None,
             min_bytes_per_s: 0,
             served_until_us: 0,
@@ -270,7 +262,7 @@ impl Forwarding {
         }
         self.drop_unused_entries(now_us);
         let find_content = |id: &ContentId| self.entries.get(id).map(|entry| &*entry.content);
-        let chunks = self.uploads.take_chunks(find_content, sources.has_single_root, now_us).into_iter();
+        let chunks = self.uploads.take_chunks(find_content, now_us).into_iter();
         messages.extend(chunks.map(|(requester, chunks)| (requester, Message::Chunks(Arc::new(chunks)))));
         (messages, (deadline_us < u64::MAX).then_some(deadline_us))
     }

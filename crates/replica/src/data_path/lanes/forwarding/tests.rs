@@ -26,7 +26,7 @@ impl Leaf {
         let (content, voters) = (build_content(1 << 20), list_banks(31));
         let paths = voters[1..]
             .iter()
-            .map(|bank| (*bank, list_ancestors(content.get_id(), &voters, voters[OWNER], *bank, false)));
+            .map(|bank| (*bank, list_ancestors(content.get_id(), &voters, voters[OWNER], *bank)));
         let (own_bank, ancestors) = paths.max_by_key(|(_, ancestors)| ancestors.len()).unwrap();
         let (forwarding, owners) = (Forwarding::default(), vec![voters[OWNER]]);
         Self { forwarding, content, own_bank, ancestors, owners, disconnected: Vec::new() }
@@ -39,12 +39,8 @@ impl Leaf {
             self.owners.iter().map(|&owner| Demand { id, owner, min_bytes_per_s: 819_200 }).collect();
         let other_voters = Vec::from_iter(list_banks(31).into_iter().filter(|bank| *bank != self.own_bank));
         let is_connected = |bank| !self.disconnected.contains(&bank);
-        let sources = Sources {
-            own_bank: self.own_bank,
-            other_voters: &other_voters,
-            is_connected: &is_connected,
-            has_single_root: false,
-        };
+        let sources =
+            Sources { own_bank: self.own_bank, other_voters: &other_voters, is_connected: &is_connected };
         let (messages, _) = self.forwarding.poll_messages(demands, &sources, &build_timing(now_us));
         let find_restart = |(source, message)| match message {
             Message::ChunkRequest(ChunkRequest { offset, is_restart: true, .. }) if offset < id.length => {
@@ -105,9 +101,8 @@ fn the_fan_out_and_the_depth_follow_the_size() {
         (40, 70_000, (6, 1)),
     ] {
         let (voters, id) = (list_banks(voter_count), ContentId { length, ..build_content(1).get_id() });
-        let paths = Vec::from_iter(
-            voters[1..].iter().map(|bank| list_ancestors(id, &voters, voters[OWNER], *bank, false)),
-        );
+        let paths =
+            Vec::from_iter(voters[1..].iter().map(|bank| list_ancestors(id, &voters, voters[OWNER], *bank)));
         let fan_out = paths.iter().map(|path| paths.iter().filter(|other| *other == path).count()).max();
         assert_eq!(
             (fan_out.unwrap(), paths.iter().map(Vec::len).max().unwrap()),
@@ -122,7 +117,7 @@ fn the_trees_of_different_owners_form_no_cycle() {
     let (voters, id) = (list_banks(13), ContentId { length: 2 << 20, ..build_content(1).get_id() });
     let list_parents = |bank| {
         let owners = voters.iter().filter(move |owner| **owner != bank);
-        Vec::from_iter(owners.filter_map(|owner| list_ancestors(id, &voters, *owner, bank, false).pop()))
+        Vec::from_iter(owners.filter_map(|owner| list_ancestors(id, &voters, *owner, bank).pop()))
     };
     let mut waiting = voters.clone();
     while let Some(index) =
@@ -231,7 +226,7 @@ fn run_upload(
         while let Some((_, request)) = requests.pop_front_if(|(due_us, _)| *due_us <= now_us) {
             uploads.handle_request(requester, &request, &build_timing(now_us));
         }
-        for (_, chunks) in uploads.take_chunks(|_| Some(content), false, now_us) {
+        for (_, chunks) in uploads.take_chunks(|_| Some(content), now_us) {
             sent_bytes += chunks.bytes.len() as u64;
             free_us = free_us.max(now_us) + 1_000 * chunks.bytes.len() as u64 / bytes_per_ms;
             max_queue_us = if now_us < 1_000_000 { 0 } else { max_queue_us.max(free_us - now_us) };
@@ -275,6 +270,6 @@ fn extreme_requests_get_no_chunks() {
             &ChunkRequest { is_restart, ..build_restart(content.get_id(), offset) },
             &build_timing(0),
         );
-        assert_eq!(uploads.take_chunks(|_| Some(&*content), false, 0), [], "{offset}");
+        assert_eq!(uploads.take_chunks(|_| Some(&*content), 0), [], "{offset}");
     }
 }

@@ -9,25 +9,15 @@ const UPLOAD_BYTES: usize = 1 << 20;
 const FAN_OUT: std::ops::RangeInclusive<usize> = 2..=6;
 
 /// Returns the nodes between `owner` and `bank`, from the top. `voters` are all voters, in any order.
-/// With `has_single_root`, the owner sends one copy.
 ///
 /// The order of the voters does not depend on the owner, and a parent precedes its children. So nodes that follow
 /// different owners of one batch never wait for each other in a cycle.
-pub(super) fn list_ancestors(
-    id: ContentId,
-    voters: &[BankId],
-    owner: BankId,
-    bank: BankId,
-    has_single_root: bool,
-) -> Vec<BankId> {
+pub(super) fn list_ancestors(id: ContentId, voters: &[BankId], owner: BankId, bank: BankId) -> Vec<BankId> {
     let fan_out = (UPLOAD_BYTES / (id.length as usize).max(1)).clamp(*FAN_OUT.start(), *FAN_OUT.end());
     let mut order = Vec::from_iter(voters.iter().copied().filter(|voter| *voter != owner));
     order.sort_by_cached_key(|voter| Hash::digest_value("meridel/tree/1", &(id.hash, voter)));
     let own_index = order.iter().position(|voter| *voter == bank);
-    let indexes = std::iter::successors(own_index, |index| match has_single_root {
-        true => Some(index.checked_sub(1)? / fan_out),
-        false => (index / fan_out).checked_sub(1),
-    });
+    let indexes = std::iter::successors(own_index, |index| (index / fan_out).checked_sub(1));
     let mut ancestors = Vec::from_iter(indexes.skip(1).map(|index| order[index]));
     ancestors.reverse();
     ancestors

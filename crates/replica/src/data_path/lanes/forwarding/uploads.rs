@@ -95,10 +95,9 @@ impl Link {
     fn take_chunks<'a>(
         &mut self,
         find_content: impl Fn(&ContentId) -> Option<&'a Content>,
-        min_window_bytes: u64,
         now_us: u64,
     ) -> Option<Chunks> {
-        let window_bytes = self.window.get_size().max(min_window_bytes);
+        let window_bytes = self.window.get_size();
         let free_bytes = window_bytes.checked_sub(self.count_in_flight_bytes() + CHUNK_BYTES as u64 / 2)?;
         let max_bytes = free_bytes.min(window_bytes / MESSAGES_PER_WINDOW).min(MAX_MESSAGE_BYTES);
         let (index, chunks) = self.uploads.iter().enumerate().find_map(|(index, upload)| {
@@ -182,17 +181,13 @@ impl Uploads {
     pub fn take_chunks<'a>(
         &mut self,
         find_content: impl Fn(&ContentId) -> Option<&'a Content> + Copy,
-        has_single_root: bool,
         now_us: u64,
     ) -> Vec<(BankId, Chunks)> {
         self.links.retain(|_, link| now_us < link.used_us + LINK_TIMEOUT_US);
-        // A single requester with one chunk in flight would leave a slow link idle for each round trip.
-        let open = self.links.values().filter(|link| link.uploads.iter().any(|upload| upload.is_open));
-        let min_window_bytes = if has_single_root && open.count() == 1 { 2 * CHUNK_BYTES as u64 } else { 0 };
         let mut messages = Vec::new();
         for (&requester, link) in &mut self.links {
             link.uploads.retain(|upload| now_us < upload.requested_us + REQUEST_TIMEOUT_US);
-            while let Some(chunks) = link.take_chunks(find_content, min_window_bytes, now_us) {
+            while let Some(chunks) = link.take_chunks(find_content, now_us) {
                 messages.push((requester, chunks));
             }
         }
