@@ -4,7 +4,8 @@ use meridel_types::{
     Approval, BankId, BatchKey, BatchRecord, DELETED_MOTION_MESSAGE, Date, DismissalReason,
     EquivocationProof, Error, ErrorCode, ExclusionCause, Hash, HistoryCheck, Item, KeyRole, MAX_AMOUNT,
     MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS, MAX_VOTER_COUNT, MOTION_VERSION, MemberStatus, Motion,
-    MotionAction, SignatureScheme, SignedBatch, SignedMotion, VotingKey, list_related_transaction_keys,
+    MotionAction, PreparedKey, Signature, SignatureCheck, SignatureScheme, SignedBatch, SignedMotion,
+    VotingKey, find_invalid_signatures, list_related_transaction_keys,
 };
 
 use crate::{BatchIndex, Ledger};
@@ -435,16 +436,26 @@ impl Ledger {
     /// Requires valid approvals from a quorum of the voters in force, and ignores all others.
     pub fn verify_approvals(&self, digest: &Hash, approvals: &[Approval]) -> Result<(), Error> {
         check_approval_order(approvals)?;
-        let is_valid = |approval: &&Approval| {
-            self.membership.find_index(approval.bank).is_some()
-                && self.find_member(approval.bank).is_some_and(|record| {
-                    record.member.governance_key.key.verify(digest, &approval.signature)
-                })
+        let find_key = |approval: &Approval| {
+            self.membership.find_index(approval.bank)?;
+            Some((self.find_member(approval.bank)?.member.governance_key.key, approval.signature))
         };
+        let signatures = Vec::from_iter(approvals.iter().filter_map(find_key));
         let (quorum, epoch) = (self.membership.get_quorum(), self.membership.get_epoch());
-        let valid_count = approvals.iter().filter(is_valid).take(quorum).count();
-        require(valid_count == quorum, ErrorCode::InsufficientApprovals, || {
-            format!("{valid_count} voters have approved; the quorum of epoch {epoch} is {quorum}")
+        let input_digest =
+            Hash::digest_value("meridel/verified-approvals/1", &(digest, &signatures, quorum as u64));
+        self.verifications.verify_once(input_digest, || {
+            let prepare_key = |(key, signature): &_| Some((PreparedKey::new(key).ok()?, *signature));
+            let signatures: Vec<(_, Signature)> = signatures.iter().filter_map(prepare_key).collect();
+            let checks = Vec::from_iter(signatures.iter().map(|(key, signature)| SignatureCheck {
+                key,
+                digest: *digest,
+                signature,
+            }));
+            let valid_count = checks.len() - find_invalid_signatures(&checks).len();
+            require(valid_count >= quorum, ErrorCode::InsufficientApprovals, || {
+                format!("{valid_count} voters have approved; the quorum of epoch {epoch} is {quorum}")
+            })
         })
     }
 }

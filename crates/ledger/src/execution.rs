@@ -17,7 +17,6 @@ use crate::{
     index::UetrKey,
     motions::MotionExecutor,
     rules::Rules,
-    state::Registry,
 };
 
 #[derive(Debug)]
@@ -346,9 +345,36 @@ impl Ledger {
         &mut self,
         update: impl FnOnce(&mut Governance, &mut Accounts) -> Decision,
     ) -> Decision {
-        let mut governance = self.registry.governance.clone();
-        let decision = update(&mut governance, Arc::make_mut(&mut self.accounts));
-        self.registry = Arc::new(Registry::new(governance, &self.membership, Some(&self.registry)));
-        decision
+        let accounts = Arc::make_mut(&mut self.accounts);
+        Arc::make_mut(&mut self.registry)
+            .update_governance(&self.membership, |governance| update(governance, accounts))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridel_types::{
+        SignatureScheme,
+        testing::{TestConsortium, build_test_member, derive_secrets},
+    };
+
+    use super::*;
+
+    /// A copy of the member list would move the strings of each record.
+    #[test]
+    fn only_the_first_registration_of_a_block_copies_the_members() {
+        let consortium = TestConsortium::new(4, 1);
+        let parent = Ledger::new(consortium.genesis.clone()).unwrap();
+        let get_pointer = |ledger: &Ledger| ledger.get_members()[0].member.addresses.peer.as_ptr();
+        let mut ledger = parent.clone();
+        let register_member = |index: usize| {
+            let member = Box::new(build_test_member(&derive_secrets(index, 0, SignatureScheme::Ed25519)));
+            let signed = consortium.approve_motion(MotionAction::Register { member }, index as u128);
+            assert!(matches!(ledger.execute_motion(&signed.motion), Decision::Applied { .. }));
+            get_pointer(&ledger)
+        };
+        let pointers = [4, 5, 6].map(register_member);
+        assert_eq!(pointers, [pointers[0]; 3]);
+        assert_eq!((parent.get_members().len(), pointers[0] == get_pointer(&parent)), (4, false));
     }
 }

@@ -11,6 +11,8 @@ use meridel_types::{
     MembershipDelta, Refusal, Voter, compute_required_voter_count,
 };
 
+use crate::member_list::MemberList;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ExecutedMotion {
     pub position: u64,
@@ -23,11 +25,10 @@ pub(crate) struct Governance {
     /// Copied from genesis. Nothing writes it.
     fault_bound: u16,
     /// In order of registration. No member is ever removed, so indexes are stable.
-    /// Shared, like `used_keys`, because most motions change neither.
-    pub members: Arc<Vec<MemberRecord>>,
+    pub members: MemberList,
     /// The voters of the next epoch. They differ from those in force only while `is_closing`.
     pub voters: Vec<Voter>,
-    /// The hashes of all keys ever registered.
+    /// The hashes of all keys ever registered. Shared, because most motions add none.
     pub used_keys: Arc<BTreeSet<Hash>>,
     /// Includes every executed motion that had not expired when the last one executed.
     pub executed_motions: BTreeMap<Hash, ExecutedMotion>,
@@ -45,7 +46,7 @@ impl Governance {
         let members = genesis.members.iter();
         Self {
             fault_bound: genesis.fault_bound,
-            members: Arc::new(
+            members: MemberList::new(
                 members
                     .clone()
                     .map(|member| MemberRecord { member: member.clone(), status: MemberStatus::Voter })
@@ -68,14 +69,6 @@ impl Governance {
 
     pub fn get_halt(&self) -> Option<Halt> {
         (!self.refusals.is_empty()).then(|| Halt { refusals: self.refusals.clone() })
-    }
-
-    pub fn find_member_index(&self, bank: BankId) -> Option<usize> {
-        self.members.iter().position(|record| record.member.bank == bank)
-    }
-
-    pub fn edit_members(&mut self) -> &mut Vec<MemberRecord> {
-        Arc::make_mut(&mut self.members)
     }
 
     pub fn find_refusal(&self, bank: BankId) -> Option<&Refusal> {
@@ -128,16 +121,16 @@ impl Governance {
 
     fn remove_voter(&mut self, bank: BankId, position: u64) {
         self.voters.retain(|voter| voter.bank != bank);
-        if let Some(index) = self.find_member_index(bank) {
-            self.edit_members()[index].status = MemberStatus::Excluded { position };
+        if let Some(index) = self.members.find_index(bank) {
+            self.members.edit_record(index, |record| record.status = MemberStatus::Excluded { position });
         }
         self.is_closing = true;
     }
 
     /// Makes the member the last voter, under the voting key in its record.
     pub fn append_voter(&mut self, member_index: usize) {
-        let MemberRecord { member, status } = &mut Arc::make_mut(&mut self.members)[member_index];
-        *status = MemberStatus::Voter;
+        self.members.edit_record(member_index, |record| record.status = MemberStatus::Voter);
+        let member = &self.members[member_index].member;
         self.voters.retain(|voter| voter.bank != member.bank);
         self.voters.push(Voter { bank: member.bank, key: member.voting_key.key });
         self.is_closing = true;

@@ -15,7 +15,7 @@ mod governance;
 mod hashed;
 mod index;
 mod journals;
-mod member_directory;
+mod member_list;
 mod motions;
 mod policy;
 mod rules;

@@ -56,20 +56,21 @@ impl MotionExecutor<'_> {
             MotionAction::ReplaceKey { bank, role, key } => {
                 let index = self.find_member(*bank)?;
                 self.reserve_keys([&key.key.0[..]])?;
-                let member = self.edit_member(index);
-                *match role {
-                    KeyRole::Transport => &mut member.transport_key,
-                    KeyRole::Payment => &mut member.payment_key,
-                    KeyRole::Governance => &mut member.governance_key,
-                    KeyRole::Access => &mut member.access_key,
-                    KeyRole::Voting => unreachable!("validate_motion refuses the role Voting"),
-                } = key.clone();
+                self.edit_member(index, |member| {
+                    *match role {
+                        KeyRole::Transport => &mut member.transport_key,
+                        KeyRole::Payment => &mut member.payment_key,
+                        KeyRole::Governance => &mut member.governance_key,
+                        KeyRole::Access => &mut member.access_key,
+                        KeyRole::Voting => unreachable!("validate_motion refuses the role Voting"),
+                    } = key.clone();
+                });
             }
             MotionAction::ChangeAddresses { bank, addresses } => {
                 let index = self.find_member(*bank)?;
                 require(addresses.has_node() || self.is_observer(index), MotionRejection::AlreadyAVoter)?;
                 self.require_list_capacity(addresses)?;
-                self.edit_member(index).addresses = addresses.clone();
+                self.edit_member(index, |member| member.addresses = addresses.clone());
             }
             &MotionAction::Fund { bank, currency, amount } => {
                 let index = self.find_account_owner(bank, currency)?;
@@ -97,7 +98,7 @@ impl MotionExecutor<'_> {
     }
 
     fn find_member(&self, bank: BankId) -> Result<usize, MotionRejection> {
-        self.governance.find_member_index(bank).ok_or(MotionRejection::UnknownBank)
+        self.governance.members.find_index(bank).ok_or(MotionRejection::UnknownBank)
     }
 
     fn edit_controls(&mut self, bank: BankId) -> Result<&mut Controls, MotionRejection> {
@@ -132,9 +133,9 @@ impl MotionExecutor<'_> {
     }
 
     /// Every change of a member closes the epoch, so keys and addresses are constant within one.
-    fn edit_member(&mut self, index: usize) -> &mut Member {
+    fn edit_member(&mut self, index: usize, edit: impl FnOnce(&mut Member)) {
         self.governance.is_closing = true;
-        &mut self.governance.edit_members()[index].member
+        self.governance.members.edit_record(index, |record| edit(&mut record.member));
     }
 
     fn reserve_keys<'k>(&mut self, keys: impl IntoIterator<Item = &'k [u8]>) -> Result<(), MotionRejection> {
@@ -151,7 +152,7 @@ impl MotionExecutor<'_> {
         voting_key: &ProvenVotingKey,
     ) -> Result<(), MotionRejection> {
         self.reserve_keys([voting_key.key.as_bytes()])?;
-        self.edit_member(index).voting_key = voting_key.clone();
+        self.edit_member(index, |member| member.voting_key = voting_key.clone());
         if !self.is_observer(index) {
             self.governance.append_voter(index);
         }
@@ -178,7 +179,8 @@ impl MotionExecutor<'_> {
     }
 
     fn require_list_capacity(&self, addition: &impl BorshSerialize) -> Result<(), MotionRejection> {
-        let byte_count = borsh::object_length(&(&self.governance.members, addition));
+        let byte_count =
+            borsh::object_length(addition).map(|count| self.governance.members.get_encoded_length() + count);
         require(byte_count.is_ok_and(|count| count < MAX_MEMBER_LIST_BYTES), MotionRejection::TooManyMembers)
     }
 
@@ -195,12 +197,13 @@ impl MotionExecutor<'_> {
         require(self.find_member(member.bank).is_err(), MotionRejection::AlreadyAMember)?;
         require(index < self.rule_set.max_member_count, MotionRejection::TooManyMembers)?;
         self.require_list_capacity(member)?;
-        let mut aliases: BTreeSet<_> = members.iter().flat_map(|record| &record.member.aliases).collect();
-        require(member.aliases.iter().all(|alias| aliases.insert(alias)), MotionRejection::AliasAlreadyUsed)?;
+        let mut aliases = BTreeSet::new();
+        let are_new = member.aliases.iter().all(|alias| !members.has_alias(alias) && aliases.insert(alias));
+        require(are_new, MotionRejection::AliasAlreadyUsed)?;
         self.reserve_keys(member.get_key_bytes())?;
         self.governance
-            .edit_members()
-            .push(MemberRecord { member: member.clone(), status: MemberStatus::Observer });
+            .members
+            .push_record(MemberRecord { member: member.clone(), status: MemberStatus::Observer });
         self.governance.is_closing = true;
         self.accounts.add_member(member.bank);
         Ok(index)
@@ -220,13 +223,14 @@ impl MotionExecutor<'_> {
             record.status == MemberStatus::Observer
                 && (record.member == *member || is_earlier_record(&record.member))
         };
-        let index = match self.governance.members.iter().position(is_this_observer) {
+        let members = &self.governance.members;
+        let index = match members.find_index(member.bank).filter(|&index| is_this_observer(&members[index])) {
             Some(index) => index,
             None => self.register_member(member)?,
         };
         if !self.governance.members[index].member.has_node() {
             self.require_list_capacity(&member.addresses)?;
-            self.edit_member(index).addresses = member.addresses.clone();
+            self.edit_member(index, |current| current.addresses = member.addresses.clone());
         }
         self.governance.append_voter(index);
         Ok(())
@@ -300,7 +304,7 @@ mod tests {
         let mut governance = Governance::new(&genesis, &genesis.build_membership().unwrap());
         let mut record = governance.members[0].clone();
         record.member.aliases = vec!["a".repeat(70); alias_count];
-        governance.edit_members().resize(member_count, record);
+        (4..member_count).for_each(|_| governance.members.push_record(record.clone()));
         governance.voters.resize(voter_count, governance.voters[0]);
         let executor = MotionExecutor {
             genesis: &genesis,

@@ -9,51 +9,51 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
     Allowance, BankAccounts, BankId, Controls, Error, ErrorCode, Genesis, Halt, Hash, LeafPath,
     LedgerCommitment, MemberRecord, MemberStatus, Membership, MembershipDelta, PreparedKey, QueuedTransfer,
-    StateSummary, Voter, compute_members_hash, merkle::Frontier,
+    StateSummary, Voter, merkle::Frontier,
 };
 
 use crate::{
     DuplicateWindow,
     accounts::Accounts,
     governance::Governance,
-    member_directory::MemberDirectory,
     policy::Policy,
     rules::{Rules, State},
     settlement::{Queues, StoredAccounts},
     verification_cache::VerificationCache,
 };
 
-/// The governance state with what is derived from it. Only proofs and motions replace it.
-#[derive(Debug)]
+/// The governance state with what is derived from it. Only proofs and motions change it.
+#[derive(Clone, Debug)]
 pub(crate) struct Registry {
     pub governance: Governance,
-    directory: Arc<MemberDirectory>,
     /// Computed on demand, so that a block with many motions hashes only its last state.
     governance_hash: OnceLock<Hash>,
     next_membership: Option<Arc<Membership>>,
 }
 
 impl Registry {
-    /// Reuses what `previous` has derived from the same members.
-    pub fn new(governance: Governance, membership: &Membership, previous: Option<&Self>) -> Self {
-        let directory = match previous {
-            Some(previous) if Arc::ptr_eq(&previous.governance.members, &governance.members) => {
-                Arc::clone(&previous.directory)
-            }
-            _ => Arc::new(MemberDirectory::new(
-                &governance.members,
-                previous.map(|previous| &*previous.directory),
-            )),
-        };
-        let next_membership = governance.is_closing.then(|| {
-            let next = membership.apply_delta(&governance.compute_delta(membership));
+    pub fn new(governance: Governance, membership: &Membership) -> Self {
+        let mut registry = Self { governance, governance_hash: OnceLock::new(), next_membership: None };
+        registry.update_governance(membership, |_| ());
+        registry
+    }
+
+    pub fn update_governance<T>(
+        &mut self,
+        membership: &Membership,
+        update: impl FnOnce(&mut Governance) -> T,
+    ) -> T {
+        let result = update(&mut self.governance);
+        self.governance_hash = OnceLock::new();
+        self.next_membership = self.governance.is_closing.then(|| {
+            let next = membership.apply_delta(&self.governance.compute_delta(membership));
             Arc::new(next.expect("governance keeps 3f + 1 voters with valid keys"))
         });
-        Self { directory, governance_hash: OnceLock::new(), next_membership, governance }
+        result
     }
 
     pub fn find_member_index(&self, bank: BankId) -> Option<usize> {
-        self.directory.find_index(bank)
+        self.governance.members.find_index(bank)
     }
 }
 
@@ -94,7 +94,7 @@ impl LedgerSnapshot {
         let summary = StateSummary {
             accounts_root: accounts.compute_root().ok_or_else(build_error)?,
             member_count: governance.members.len() as u32,
-            members_hash: compute_members_hash(&governance.members),
+            members_hash: governance.members.get_hash(),
             governance_hash: governance.compute_hash(),
             rules_hash: rules.compute_hash(),
             halt: governance.get_halt(),
@@ -150,7 +150,7 @@ impl Ledger {
         let LedgerSnapshot { epoch, voters, governance, accounts, rules, frontier, time_ms } = snapshot;
         let membership =
             Arc::new(Membership::new(genesis.compute_chain_id(), epoch, genesis.fault_bound, voters)?);
-        let registry = Arc::new(Registry::new(governance, &membership, None));
+        let registry = Arc::new(Registry::new(governance, &membership));
         let (accounts, queues) = accounts.into_parts(&registry)?;
         Ok(Self {
             genesis,
@@ -188,7 +188,7 @@ impl Ledger {
     }
 
     pub fn share_members(&self) -> Arc<Vec<MemberRecord>> {
-        Arc::clone(&self.registry.governance.members)
+        self.registry.governance.members.share_records()
     }
 
     pub fn find_member(&self, bank: BankId) -> Option<&MemberRecord> {
@@ -196,7 +196,9 @@ impl Ledger {
     }
 
     pub fn find_payment_key(&self, bank: BankId) -> Option<&PreparedKey> {
-        self.registry.find_member_index(bank).map(|index| self.registry.directory.get_payment_key(index))
+        self.registry
+            .find_member_index(bank)
+            .map(|index| self.registry.governance.members.get_payment_key(index))
     }
 
     pub fn get_accounts(&self) -> impl Iterator<Item = &BankAccounts> {
@@ -321,7 +323,7 @@ impl Ledger {
         StateSummary {
             accounts_root: self.accounts.get_members().compute_root(),
             member_count: self.get_members().len() as u32,
-            members_hash: self.registry.directory.get_hash(),
+            members_hash: self.registry.governance.members.get_hash(),
             governance_hash: *self
                 .registry
                 .governance_hash
@@ -348,7 +350,7 @@ impl Ledger {
         let mut governance = self.registry.governance.clone();
         let delta = governance.compute_delta(&self.membership);
         governance.is_closing = false;
-        let registry = Arc::new(Registry::new(governance, &membership, Some(&self.registry)));
+        let registry = Arc::new(Registry::new(governance, &membership));
         let mut next = Self { membership, registry, ..self.clone() };
         if let Rules::Versioned { version, state } = Arc::make_mut(&mut next.rules) {
             next.time_ms = state.open_next_epoch(*version, self.get_size(), self.time_ms);

@@ -1,4 +1,4 @@
-//! Remembers the proofs and proofs of possession that have been verified. A waiting item is checked again after
+//! Remembers the proofs, approvals and proofs of possession that have been verified. A waiting item is checked again after
 //! each decision, and with BLS signatures a backlog of them would leave no time to order it.
 
 use std::{

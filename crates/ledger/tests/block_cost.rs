@@ -3,8 +3,8 @@
 mod support;
 
 use meridel_ledger::{Execution, Task, Workers};
-use meridel_types::{Batch, ChainLink, Item, WorkUnit};
-use support::Fixture;
+use meridel_types::{Batch, ChainLink, ErrorCode, Item, MotionAction, WorkUnit, testing::get_euro};
+use support::{Fixture, get_bank, get_error_code};
 
 /// Returns the bytes that a block of one batch hashes, once every member has had a batch with a chain link.
 fn count_hashed_bytes(member_count: usize) -> u64 {
@@ -36,6 +36,23 @@ fn a_block_hashes_only_the_paths_of_the_members_that_it_touches() {
     let [small_bytes, large_bytes] = [8, 512].map(count_hashed_bytes);
     // Six more levels in the trees of the accounts, allowances, senders and streaks, of 65 bytes for each node.
     assert!(large_bytes <= small_bytes + 6 * 4 * 65 + 10, "{small_bytes} and {large_bytes} bytes");
+}
+
+/// A node checks each waiting motion again after each decision.
+#[test]
+fn the_approvals_of_a_motion_are_verified_once_and_vouch_for_no_others() {
+    let mut fixture = Fixture::new(7, 2);
+    let motion =
+        fixture.build_motion(MotionAction::Fund { bank: get_bank(3), currency: get_euro(), amount: 1 });
+    let count_checks = |_| {
+        let earlier_count = WorkUnit::Ed25519Check.get_count();
+        assert_eq!(fixture.ledger.check_item(&motion, fixture.time_ms, &fixture.records), Ok(Ok(())));
+        WorkUnit::Ed25519Check.get_count() - earlier_count
+    };
+    assert_eq!([0, 1].map(count_checks), [7, 0]);
+    let Item::Motion(mut forged) = motion else { unreachable!() };
+    (1..4).for_each(|index| forged.approvals[index].signature = forged.approvals[0].signature);
+    assert_eq!(get_error_code(fixture.decide_item(Item::Motion(forged))), ErrorCode::InsufficientApprovals);
 }
 
 /// Runs each task on a thread of its own, the last one first.
