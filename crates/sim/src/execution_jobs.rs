@@ -3,12 +3,14 @@
 use meridel_replica::ExecutionJob;
 use rand::{RngExt, SeedableRng};
 
-use crate::{Cluster, MILLISECOND_US, NodeIndex, Random, node::Input, trace::trace};
+use crate::{Cluster, MILLISECOND_US, NodeIndex, Random, node::Input, processor::Processor, trace::trace};
 
 #[derive(Default)]
 pub(crate) struct JobDelay {
     /// The longest wait for a job to run, and for its result to arrive.
     max_us: u64,
+    /// Set if jobs run on a thread of their own. See [`crate::Capacity::processor_cost_percent`].
+    thread_cost_percent: Option<u64>,
     is_held: bool,
     /// The steps that wait for [`Cluster::release_execution`], each with the run of the node that it belongs to.
     held_steps: Vec<(u32, Input)>,
@@ -21,6 +23,11 @@ impl Cluster {
     pub fn enable_execution_jobs(&mut self, node: NodeIndex, min_bytes: u64, max_delay_us: u64) {
         self.nodes[node].settings.min_execution_job_bytes = Some(min_bytes);
         self.nodes[node].job_delay.max_us = max_delay_us;
+    }
+
+    /// Moves the node's execution jobs to a thread of their own, on which they take `cost_percent` of the reference time.
+    pub fn set_executor_cost(&mut self, node: NodeIndex, cost_percent: u64) {
+        self.nodes[node].job_delay.thread_cost_percent = Some(cost_percent);
     }
 
     /// Keeps the node's next jobs from running, and the results of those that still run from arriving.
@@ -73,11 +80,20 @@ impl Cluster {
         self.schedule_input(time_us, node, step);
     }
 
-    /// The job reads the table as it is now, and uses the node's one processor.
+    /// The job reads the table as it is now. It uses the node's one processor, unless it has a thread.
     pub(crate) fn run_execution_job(&mut self, node: NodeIndex, job: Box<ExecutionJob>) {
         trace!(self, "{node} runs an execution job");
         let store = self.nodes[node].store.clone();
-        let result = self.nodes[node].processor.measure_work(|| job.run(&store));
+        let result = match self.nodes[node].job_delay.thread_cost_percent {
+            None => self.nodes[node].processor.measure_work(|| job.run(&store)),
+            Some(cost_percent) => {
+                let (mut thread, now_us) = (Processor::default(), self.now_us);
+                let result = thread.measure_work(|| job.run(&store));
+                let [_, free_us] = &mut self.nodes[node].job_delay.last_times_us;
+                *free_us = now_us.max(*free_us) + thread.get_elapsed_ns(cost_percent) / 1_000;
+                result
+            }
+        };
         self.schedule_job_step(node, Input::Executed(Box::new(result)));
     }
 }
