@@ -310,11 +310,16 @@ impl Ledger {
         let (epoch, rule_set) = (self.membership.get_epoch(), self.get_rule_set());
         // Rules version 1 has no policy, so what a motion writes to it is discarded.
         let mut policy = self.get_policy().cloned().unwrap_or_default();
+        let mut min_expiry_ms = self.registry.min_expiry_ms;
         let decision = self.update_governance(|governance, accounts| {
-            if rule_set.has_policy {
-                policy.delete_expired_motions(&mut governance.executed_motions, time_ms);
-            } else {
-                governance.executed_motions.retain(|_, executed| executed.expires_at_ms >= time_ms);
+            if min_expiry_ms < time_ms {
+                let motions = &mut governance.executed_motions;
+                match rule_set.has_policy {
+                    true => policy.delete_expired_motions(motions, time_ms),
+                    false => motions.retain(|_, executed| executed.expires_at_ms >= time_ms),
+                }
+                min_expiry_ms =
+                    motions.values().map(|executed| executed.expires_at_ms).min().unwrap_or(u64::MAX);
             }
             let executed = ExecutedMotion { position, expires_at_ms: motion.expires_at_ms };
             governance.executed_motions.insert(motion.compute_digest(), executed);
@@ -331,6 +336,7 @@ impl Ledger {
             };
             executor.apply_action(&motion.action).unwrap_or_else(Decision::Rejected)
         });
+        Arc::make_mut(&mut self.registry).min_expiry_ms = min_expiry_ms.min(motion.expires_at_ms);
         if let Rules::Versioned { state, .. } = Arc::make_mut(&mut self.rules) {
             state.set_policy(policy);
             if matches!(decision, Decision::Applied { .. }) {

@@ -29,11 +29,14 @@ pub(crate) struct Registry {
     /// Computed on demand, so that a block with many motions hashes only its last state.
     governance_hash: OnceLock<Hash>,
     next_membership: Option<Arc<Membership>>,
+    /// No record of an executed motion expires earlier, so none needs a search until then.
+    pub min_expiry_ms: u64,
 }
 
 impl Registry {
     pub fn new(governance: Governance, membership: &Membership) -> Self {
-        let mut registry = Self { governance, governance_hash: OnceLock::new(), next_membership: None };
+        let mut registry =
+            Self { governance, governance_hash: OnceLock::new(), next_membership: None, min_expiry_ms: 0 };
         registry.update_governance(membership, |_| ());
         registry
     }
