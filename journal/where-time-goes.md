@@ -272,6 +272,26 @@ With exactly f frozen, every other voter is needed, and the trees did not settle
 At 100,000 batches/s of ten, every run up to question 6 had a p50 of 136 to 156, and both later ones 274 and 441. Question 10 compared only single payments. Is this a regression between ab09804 and 766001fb?
 Four voters on one machine carry that rate with either commit, and 31 need about 110 cores. So both commits alternate on the same 31 machines, for 15 s each.
 
+### Result (ms)
+
+All machines had IFMA, and were the busiest so far. No run had a violation or an unanswered batch.
+
+| In the order of the runs | ab09804 | 766001fb | ab09804 | 766001fb | ab09804 | 766001fb |
+|---|---|---|---|---|---|---|
+| The median machine's stolen cores | 0.85 | 1.91 | 1.40 | 1.20 | 0.86 | 1.92 |
+| p50 / p99 | 247 / 1,319 | 559 / 2,032 | 439 / 1,820 | 414 / 1,513 | 236 / 3,121 | 506 / 2,023 |
+| Refused | 6% | 43% | 36% | 10% | 4% | 27% |
+| A typical batch: outbox, proposal | 2, 90 | 113, 226 | 66, 153 | 57, 162 | 2, 76 | 84, 211 |
+| The median block is prepared at half of the machines after | 70 | 75 | 77 | 77 | 62 | 76 |
+
+**The runs order by steal, not by commit,** but the newer commit had more steal in two pairs of three, so they do not exclude a regression.
+Whatever the rate, blocks were prepared after about 75 ms, and a third of the cores were idle. That is the round trip and the 40 ms at which the credit stops growing.
+
+## Question 13
+
+Does the credit take the hosts' stalls for a queue, and refuse what the cores could carry? If so, a higher target on fast links raises the rate. If a stage is really full, it only moves the wait.
+Seven voters on one loaded machine could not tell: p50 varied from 147 to 878 ms with the other work. So three targets alternate on 31 machines, at 100,000 batches/s of ten.
+
 ## What stands in the way
 
 The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 2 times that, and p99 2.8 to 5.6 times in short runs and 27 times in the one of a minute.
