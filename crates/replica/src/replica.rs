@@ -13,12 +13,13 @@ use crate::{
         admission::Admission,
         carrier::Carrier,
         inline_work::InlineWork,
-        lanes::{Continuity, Cutter, Forwarding, Lanes, Quorums},
+        lanes::{Continuity, Cutter, Forwarding, Lanes, Quorums, Withdrawals},
         outbox::Outbox,
         pacing::Pacing,
         packets::Packets,
         pulls::Pulls,
-        staging::{MAX_UNSTAGED_BATCH_BYTES, Staging},
+        selection::PathSelector,
+        staging::Staging,
     },
     execution::{Executor, Previews},
     jobs::{JobResult, TableJobResult},
@@ -80,10 +81,8 @@ pub struct Replica<S> {
     pub(crate) pacing: Pacing,
     pub(crate) packets: Packets,
     pub(crate) bulk: Bulk,
-    /// `has_lanes` ignores this flag above `MAX_VOTERS_WITH_LANES`.
-    pub(crate) are_lanes_selected: bool,
-    /// The value of `takes_lane_data` that the peers have last been told.
-    pub(crate) has_taken_lane_data: bool,
+    pub(crate) path_selector: PathSelector,
+    pub(crate) withdrawals: Withdrawals,
     pub(crate) deferred: Deferred,
     pub(crate) catch_up: CatchUp,
     pub(crate) state_sync: StateSync,
@@ -131,8 +130,8 @@ impl<S: Store> Replica<S> {
             pacing: Pacing::new(quorums, true),
             packets: Packets::default(),
             bulk: Bulk::default(),
-            are_lanes_selected: config.settings.prefers_lanes(),
-            has_taken_lane_data: false,
+            path_selector: PathSelector::new(config.bank, config.settings.prefers_lanes()),
+            withdrawals: Withdrawals::default(),
             config,
             store,
             now,
@@ -201,8 +200,7 @@ impl<S: Store> Replica<S> {
                 replica.peers.by_bank.entry(bank).or_default();
             }
             let Some(peer) = replica.peers.by_bank.get_mut(&bank) else { return Ok(()) };
-            (peer.is_connected, peer.silent_since_us, peer.prefers_lanes) = (is_connected, None, None);
-            peer.was_disconnected |= !is_connected;
+            (peer.is_connected, peer.silent_since_us) = (is_connected, None);
             let discarded_bytes = std::mem::take(&mut peer.assembler).get_byte_count();
             replica.due.view_review = true;
             if is_connected {
@@ -284,7 +282,7 @@ impl<S: Store> Replica<S> {
         }
         // A consensus message counts only in the epoch that it names.
         match message.get_epoch().map(|epoch| epoch.cmp(&self.epoch.membership.get_epoch())) {
-            Some(std::cmp::Ordering::Less) if !self.is_for_continued_lanes(message) => {
+            Some(std::cmp::Ordering::Less) if !self.continuity.covers_message(message) => {
                 return Ok(Disposition::Done);
             }
             Some(std::cmp::Ordering::Greater) => return Ok(Disposition::Deferred),
@@ -332,9 +330,6 @@ impl<S: Store> Replica<S> {
             Message::Acknowledgments(acknowledgments) => self.handle_acknowledgments(sender, acknowledgments),
             Message::Staging(message) => self.handle_staging_message(sender, message)?,
             Message::StagedProposal(staged) => return self.handle_staged_proposal(sender, staged),
-            Message::Handoff { batches, .. }
-                if !self.has_lanes()
-                    && batches.iter().any(|batch| batch.get_encoded_length() > MAX_UNSTAGED_BATCH_BYTES) => {}
             Message::Handoff { batches, .. } => return Ok(self.handle_handoff(sender, batches)),
             Message::PullRequest(request) => self.handle_pull_request(sender, request),
             Message::PullResponse(response) => self.handle_pull_response(sender, response),

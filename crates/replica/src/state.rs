@@ -13,7 +13,7 @@ use meridel_types::{
 
 use crate::{
     Vote,
-    data_path::leader_budgets::BlockBudget,
+    data_path::{feeding::FeedReporter, leader_budgets::BlockBudget, waits::WaitMonitor},
     ordering::chain::BlockKey,
     ordering::cut_budget::CutBudget,
     overlay::{aggregation::Aggregation, publishing::Publishing, relay::Relaying},
@@ -45,8 +45,7 @@ pub(crate) struct EpochState {
     pub other_voters: Vec<BankId>,
     /// Only those with a node.
     pub other_observers: Vec<BankId>,
-    /// The height from which a member without a vote next reports to its feeders.
-    pub next_report_height: u64,
+    pub feed_reporter: FeedReporter,
 }
 
 pub(crate) fn list_banks_with_nodes(members: &[MemberRecord]) -> impl Iterator<Item = BankId> {
@@ -71,7 +70,7 @@ impl EpochState {
             proposals: BTreeMap::new(),
             other_voters,
             other_observers,
-            next_report_height: 0,
+            feed_reporter: FeedReporter::default(),
         }
     }
 
@@ -97,11 +96,7 @@ pub(crate) struct ViewState {
     pub number: u64,
     pub leader: BankId,
     pub started_us: u64,
-    /// Since when this node has had a backlog while the leader withholds credit.
-    pub credit_withheld_since_us: Option<u64>,
-    pub omissions: crate::data_path::omissions::Omissions,
-    pub next_starvation_check_us: u64,
-    pub next_recheck_us: u64,
+    pub waits: WaitMonitor,
     /// The leader's last block, and when it proposed it.
     pub last_proposal: Option<(BlockKey, u64)>,
     pub cut_budget: CutBudget,
@@ -127,10 +122,7 @@ impl ViewState {
             number,
             leader: epoch.find_leader(number),
             started_us: now_us,
-            credit_withheld_since_us: None,
-            omissions: Default::default(),
-            next_starvation_check_us: 0,
-            next_recheck_us: 0,
+            waits: WaitMonitor::default(),
             last_proposal: None,
             cut_budget: CutBudget::default(),
             speeds: Default::default(),

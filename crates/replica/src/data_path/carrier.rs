@@ -9,7 +9,10 @@ use foldhash::HashMap;
 use meridel_ledger::{Unorderable, Wait};
 use meridel_types::{BankId, ErrorCode, Hash, SignedBatch};
 
-use crate::{SizeClass, data_path::fair_queue::FairQueue};
+use crate::{
+    SizeClass,
+    data_path::{fair_queue::FairQueue, lanes::Lanes},
+};
 
 /// Two ordinary batches. An idle sender gets no more, because all of them may start at once.
 pub(crate) const MIN_SHARE_BYTES: u64 = 1_100;
@@ -292,5 +295,14 @@ impl Carrier {
 
     pub fn pop_batch(&mut self, class: SizeClass) -> Option<SignedBatch> {
         self.queues[class as usize].pop_next()
+    }
+
+    /// Moves batches to the own lane of `class`, as far as its window and `credit_bytes` allow.
+    pub fn fill_lane(&mut self, lanes: &mut Lanes, class: SizeClass, credit_bytes: u64, now_us: u64) {
+        while lanes.has_capacity(class, credit_bytes)
+            && let Some(batch) = self.pop_batch(class)
+        {
+            lanes.append_batch(batch, now_us);
+        }
     }
 }

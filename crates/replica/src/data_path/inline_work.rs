@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use meridel_types::{BankId, Hash, Item, compute_proof_key};
+use meridel_ledger::Unorderable;
+use meridel_types::{BankId, Hash, Item, Payload, compute_proof_key};
 
-use crate::{Work, peers::rate_limit::RateLimit};
+use crate::{Work, data_path::context::Action, message::compute_marker_key, peers::rate_limit::RateLimit};
 
 /// The limit for the proofs and motions of each source.
 const MAX_GOVERNANCE_BYTES: usize = 1 << 20;
@@ -314,6 +315,16 @@ impl InlineWork {
         }
     }
 
+    /// Removes `item` unless it can be ordered after a halt or a boundary, and returns the answer to its requests.
+    /// The outbox answers for a batch.
+    pub fn refuse_item(&mut self, item: &Item, reason: Unorderable) -> Option<Action> {
+        if reason == Unorderable::Deferred {
+            return None;
+        }
+        self.remove_item(item);
+        item.as_batch().is_none().then(|| Action::AnswerItem { item: item.clone(), reason })
+    }
+
     /// Returns the debtors with a watched batch.
     pub fn list_debtors(&self) -> Vec<BankId> {
         let find_debtor = |item: &Item| if let Item::Batch(batch) = item { Some(batch.debtor) } else { None };
@@ -331,6 +342,21 @@ impl InlineWork {
         if let Some(element) = self.sequences.get(key).and_then(|sequence| self.elements.get_mut(sequence)) {
             element.is_ordered = true;
         }
+    }
+
+    /// Runs [`Self::mark_ordered`] for all work in `payload`. Any batch of a debtor counts for its watched one.
+    pub fn record_ordered_payload(&mut self, payload: &Payload) {
+        if self.elements.is_empty() {
+            return;
+        }
+        let debtors = self.list_debtors();
+        let item_keys = payload.items.iter().filter_map(|item| match item {
+            Item::Batch(batch) => debtors.contains(&batch.debtor).then(|| compute_debtor_key(batch.debtor)),
+            _ => Some(item.compute_key()),
+        });
+        item_keys
+            .chain(payload.read_markers.iter().map(compute_marker_key))
+            .for_each(|key| self.mark_ordered(&key));
     }
 
     /// Lets the timers of all work run again, from their old start.

@@ -5,11 +5,14 @@
 //!
 //! Rule: docs/protocol.md#fast-links. Test: crates/sim/tests/scenarios/cold_start.rs.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_types::BankId;
 
-use crate::data_path::timing::Timing;
+use crate::{
+    LinkProbe, Message,
+    data_path::{context::Action, timing::Timing},
+};
 
 /// 200 Mbit/s. Each round needs this rate, all but the last with an allowance for jitter.
 pub(crate) const FAST_LINK_BYTES_PER_US: u64 = 25;
@@ -84,8 +87,33 @@ impl LinkProber {
         }
     }
 
+    /// Returns the request of the round that starts now, if any. `has_work` is as for [`Self::record_work`].
+    pub fn poll_probe(&mut self, has_work: bool, voters: &[BankId], timing: &Timing) -> Option<Action> {
+        if has_work {
+            self.record_work(timing);
+        }
+        let (recipients, byte_count) = self.start_round(voters, timing.now_us)?;
+        let request = LinkProbe::Request { sent_us: timing.now_us, padding: vec![0; byte_count as usize] };
+        Some(Action::Send { recipients, message: Message::LinkProbe(Arc::new(request)) })
+    }
+
+    /// `sender` must be a voter.
+    pub fn handle_probe(&mut self, sender: BankId, probe: &LinkProbe, now_us: u64) -> Option<Action> {
+        match *probe {
+            LinkProbe::Request { sent_us, .. } => {
+                let reply = LinkProbe::Reply { sent_us, received_us: now_us };
+                Some(Action::send_to(sender, Message::LinkProbe(Arc::new(reply))))
+            }
+            LinkProbe::Reply { sent_us, received_us } => {
+                let was_fast = self.is_fast;
+                self.record_reply(sender, sent_us, received_us, now_us);
+                (!was_fast && self.is_fast).then(|| Action::count_event("fast_link_proofs"))
+            }
+        }
+    }
+
     /// Returns those of `voters` that must be sent padding now, and its size for each.
-    pub fn start_round(&mut self, voters: &[BankId], now_us: u64) -> Option<(Vec<BankId>, u64)> {
+    fn start_round(&mut self, voters: &[BankId], now_us: u64) -> Option<(Vec<BankId>, u64)> {
         let round = self.attempt.as_ref().and_then(|attempt| attempt.round.as_ref());
         if let Some(round) = round.filter(|round| round.is_open) {
             if now_us >= round.sent_us + ROUND_TIMEOUT_US {
@@ -128,7 +156,7 @@ impl LinkProber {
     }
 
     /// `sender` has received the padding of `sent_us` at `received_us` of its own clock.
-    pub fn record_reply(&mut self, sender: BankId, sent_us: u64, received_us: u64, now_us: u64) {
+    fn record_reply(&mut self, sender: BankId, sent_us: u64, received_us: u64, now_us: u64) {
         let Some(attempt) = &mut self.attempt else { return };
         let Some(round) = attempt.round.as_mut().filter(|round| round.sent_us == sent_us) else { return };
         let Some(index) = round.awaited.iter().position(|bank| *bank == sender) else { return };

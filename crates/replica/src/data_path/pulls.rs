@@ -6,12 +6,13 @@ use std::{
 };
 
 use meridel_consensus::VerifiedJustification;
+use meridel_ledger::Ledger;
 use meridel_types::{BankId, Hash, SignedBatch};
 
 use crate::{
     Cut, LaneId, LaneRange, Message, Proposal, PullRequest, PullResponse,
     data_path::{
-        lanes::{Lanes, Quorums, RangeContent},
+        lanes::{LENGTH_PREFIX_BYTES, Lanes, Quorums, RangeContent, find_forged_batches},
         timing::Timing,
     },
     ordering::chain::BlockKey,
@@ -44,6 +45,10 @@ const SERVED_BYTES_PER_MS: u64 = 32;
 
 /// A cut with the batches of each of its ranges.
 type CompleteCut = (BlockKey, Arc<Cut>, Option<VerifiedJustification>, Vec<RangeContent>);
+
+/// A pulled range has another length than its cut names, or has a forged batch.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct InvalidRange;
 
 #[derive(Debug, Default)]
 struct MissingBlock {
@@ -265,6 +270,30 @@ impl Pulls {
         let peer = self.peers.get_mut(&sender).filter(|peer| peer.open_count > 0);
         peer.map(|peer| (peer.open_count, peer.failure_count) = (peer.open_count - 1, peer.failure_count / 2))
             .is_some()
+    }
+
+    /// Keeps the ranges of `response` that its block still lacks, if they are valid under the payment keys of `ledger`.
+    pub fn handle_response(
+        &mut self,
+        sender: BankId,
+        response: &PullResponse,
+        lanes: &Lanes,
+        ledger: &Ledger,
+    ) -> Result<(), InvalidRange> {
+        let ranges = Vec::from_iter(self.select_absent(sender, response, lanes).into_iter().cloned());
+        let has_named_length = |(range, batches): &(LaneRange, Vec<SignedBatch>)| {
+            let lengths =
+                batches.iter().map(|batch| (LENGTH_PREFIX_BYTES + batch.get_encoded_length()) as u64);
+            lengths.sum::<u64>() == range.length
+        };
+        let batches = ranges.iter().flat_map(|(_, batches)| batches);
+        if !ranges.iter().all(has_named_length) || !find_forged_batches(ledger, batches).is_empty() {
+            return Err(InvalidRange);
+        }
+        if !ranges.is_empty() || response.ranges.is_empty() {
+            self.insert_ranges((response.height, response.hash), sender, ranges);
+        }
+        Ok(())
     }
 
     /// Returns the ranges of `response` that its block still lacks.

@@ -5,7 +5,11 @@
 //!
 //! Rule: docs/protocol.md. Test: crates/sim/tests/scenarios/mixed_routing.rs.
 
-use crate::{Replica, Settings, Store, VoteRouting};
+use std::collections::BTreeMap;
+
+use meridel_types::{BankId, Membership};
+
+use crate::{Settings, VoteRouting};
 
 const MAX_VOTERS_WITH_LANES: usize = 64;
 
@@ -15,48 +19,85 @@ impl Settings {
     }
 }
 
-impl<S: Store> Replica<S> {
-    /// Returns true if batches travel in lanes, and false if blocks carry them.
-    pub(crate) fn has_lanes(&self) -> bool {
-        self.are_lanes_selected && self.epoch.membership.get_voter_count() <= MAX_VOTERS_WITH_LANES
+#[derive(Debug)]
+pub(crate) struct PathSelector {
+    /// Whether this node, and each peer by the first health report on its current connection, prefers lanes.
+    preferences: BTreeMap<BankId, bool>,
+    /// `has_lanes` ignores this flag above `MAX_VOTERS_WITH_LANES`.
+    are_lanes_selected: bool,
+}
+
+impl PathSelector {
+    pub fn new(own_bank: BankId, own_preference: bool) -> Self {
+        Self { preferences: [(own_bank, own_preference)].into(), are_lanes_selected: own_preference }
     }
 
-    fn should_select_lanes(&self) -> bool {
-        let (own_bank, own_preference) = (self.config.bank, self.config.settings.prefers_lanes());
-        let find_preference = |bank| match bank == own_bank {
-            true => self.find_voter(bank).map(|_| own_preference),
-            false => self.peers.by_bank.get(&bank)?.prefers_lanes,
-        };
-        let is_supported = |preference: bool| {
-            let voters = self.epoch.other_voters.iter().copied().chain([own_bank]);
-            voters.filter(|bank| find_preference(*bank) == Some(preference)).count()
-                > self.epoch.membership.get_fault_bound().into()
+    /// Returns true if batches travel in lanes, and false if blocks carry them.
+    pub fn has_lanes(&self, membership: &Membership) -> bool {
+        self.are_lanes_selected && membership.get_voter_count() <= MAX_VOTERS_WITH_LANES
+    }
+
+    /// Returns false if `peer` has stated a preference already. A setting changes only with a restart, and each
+    /// change of the path repeats all open batches.
+    pub fn record_preference(&mut self, peer: BankId, preference: bool) -> bool {
+        let is_new = !self.preferences.contains_key(&peer);
+        self.preferences.entry(peer).or_insert(preference);
+        is_new
+    }
+
+    /// Runs when a connection to `peer` opens or closes.
+    pub fn forget_preference(&mut self, peer: BankId) {
+        self.preferences.remove(&peer);
+    }
+
+    /// Selects the first supported path of these: that of `leader`, the current one, and the other. Returns true if
+    /// that changes [`Self::has_lanes`].
+    pub fn select_path(&mut self, membership: &Membership, leader: BankId) -> bool {
+        let had_lanes = self.has_lanes(membership);
+        let is_supported = |preference: &bool| {
+            let supporters = self.preferences.iter().filter(|(_, other)| *other == preference);
+            supporters.filter(|(bank, _)| membership.find_index(**bank).is_some()).count()
+                > membership.get_fault_bound().into()
         };
         let current = self.are_lanes_selected;
-        let mut candidates = find_preference(self.view.leader).into_iter().chain([current, !current]);
-        candidates.find(|preference| is_supported(*preference)).unwrap_or(current)
+        let mut candidates = self.preferences.get(&leader).copied().into_iter().chain([current, !current]);
+        self.are_lanes_selected = candidates.find(is_supported).unwrap_or(current);
+        self.has_lanes(membership) != had_lanes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::data_path::component_tests::support::{build_ledger, get_bank};
+
+    #[test]
+    fn a_path_needs_more_than_f_voters() {
+        // The peers that prefer lanes and relays, the leader, and whether bank 0 keeps its lanes. Bank 4 is no voter.
+        let cases: [(&[usize], &[usize], usize, bool); 6] = [
+            (&[], &[1], 1, true),
+            (&[], &[1, 4], 1, true),
+            (&[], &[1, 2], 0, false),
+            (&[3], &[1, 2], 1, false),
+            (&[3], &[1, 2], 3, true),
+            (&[3, 2], &[1], 1, true),
+        ];
+        let ledger = build_ledger();
+        for (lane_peers, relay_peers, leader, expected) in cases {
+            let mut selector = PathSelector::new(get_bank(0), true);
+            lane_peers.iter().for_each(|peer| _ = selector.record_preference(get_bank(*peer), true));
+            relay_peers.iter().for_each(|peer| _ = selector.record_preference(get_bank(*peer), false));
+            assert_eq!(selector.select_path(ledger.get_membership(), get_bank(leader)), !expected);
+            assert_eq!(selector.has_lanes(ledger.get_membership()), expected, "{relay_peers:?} {leader}");
+        }
     }
 
-    /// Returns true if the data path has changed. The caller must then let it enter the current view.
-    pub(crate) fn select_data_path(&mut self) -> bool {
-        let had_lanes = self.has_lanes();
-        self.are_lanes_selected = self.should_select_lanes();
-        if self.has_lanes() == had_lanes {
-            return false;
-        }
-        self.count_event("data_path_changes");
-        tracing::warn!(
-            has_lanes = !had_lanes,
-            "changing the data path, because the nodes differ in `vote_routing`"
-        );
-        self.restart_data_path();
-        true
-    }
-
-    /// Runs when a voter's preference may have changed within a view.
-    pub(crate) fn review_data_path(&mut self) {
-        if self.select_data_path() {
-            self.enter_data_path_view();
-        }
+    #[test]
+    fn a_peer_states_one_preference_on_each_connection() {
+        let (mut selector, peer) = (PathSelector::new(get_bank(0), true), get_bank(1));
+        assert!(selector.record_preference(peer, false) && !selector.record_preference(peer, true));
+        assert!(!selector.preferences[&peer]);
+        selector.forget_preference(peer);
+        assert!(selector.record_preference(peer, true));
     }
 }

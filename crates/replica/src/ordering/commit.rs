@@ -77,9 +77,9 @@ impl<S: Store> Replica<S> {
                 }
                 EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {
                     self.report_decision(position, decision);
-                    self.admission.is_governance_check_due = true;
+                    self.admission.request_governance_check();
                     let key = entry.to_item().expect("only a resolution has no item").compute_key();
-                    self.release_committed_item(&key);
+                    self.inline_work.remove_key(&key);
                     key
                 }
                 EntryBody::Resolution { transfers } => {
@@ -159,7 +159,7 @@ impl<S: Store> Replica<S> {
         let block_budget = self.view.block_budget.build_successor();
         self.reset_view();
         (self.view.block_budget, self.view.follows_timely_view) = (block_budget, true);
-        self.admission.is_governance_check_due = true;
+        self.admission.request_governance_check();
         self.count_event("epoch_changes");
         if !self.log.is_replaying {
             self.announce_epoch();

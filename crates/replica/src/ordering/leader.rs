@@ -147,7 +147,9 @@ impl<S: Store> Replica<S> {
             );
             return Ok(selection);
         }
-        self.cutter.suspend_optimism(&self.list_stalling_owners(), timing.now_us);
+        let stalling =
+            self.packets.list_stalling_owners(&self.epoch.other_voters, &self.build_data_path_context());
+        self.cutter.suspend_optimism(&stalling, timing.now_us);
         let owner_count = self.epoch.membership.get_voter_count();
         let limits = CutLimits {
             credit_bytes: self.pacing.get_credit_bytes(),
@@ -218,7 +220,7 @@ impl<S: Store> Replica<S> {
     fn propose_block(&mut self, slot: ProposalSlot) -> Fallible<bool> {
         let is_first = self.view.last_proposal.is_none();
         if is_first {
-            self.follow_branch(slot.parent_key);
+            self.lanes.follow_branch(&self.chain, slot.parent_key);
         }
         let selection = self.select_work(slot.parent_key)?;
         let is_resolution_due =

@@ -238,7 +238,7 @@ impl<S: Store> Replica<S> {
     /// The first poll submits the proof, unless the rest of the log has decided it.
     pub(crate) fn restore_logged_proof(&mut self, key: VotingKey, proof: EquivocationProof) {
         self.monitor.undecided.push(UndecidedProof { key, source: FlagSource::Operator, proof });
-        self.admission.is_governance_check_due = true;
+        self.admission.request_governance_check();
     }
 
     pub(crate) fn answer_synced_flags(&mut self, synced_id: SyncId) {

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use meridel_consensus::{BlockRef, VerifiedJustification};
 use meridel_ledger::ExecutedBlock;
-use meridel_types::{BankId, Header, Item, Rank, SignedBatch, SignedStatement, StatementKind};
+use meridel_types::{BankId, Header, Item, Rank, SignedStatement, StatementKind};
 
 use crate::{
     Channel, Fallible, Justification, Message, Proposal, Replica, Store,
-    data_path::lanes::RangeContent,
+    data_path::lanes::{RangeContent, find_forged_batches},
     execution::execute_block,
     ordering::chain::{
         Block, BlockLanes, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key, get_parent_key,
@@ -267,12 +267,8 @@ impl<S: Store> Replica<S> {
             && payload.compute_hash() == header.payload_hash
     }
 
-    pub(crate) fn verify_batches(&self, items: &[Item]) -> bool {
-        let batches: Vec<&SignedBatch> = items
-            .iter()
-            .filter_map(|item| if let Item::Batch(batch) = item { Some(batch) } else { None })
-            .collect();
-        self.find_forged_batches(&batches).is_empty()
+    fn verify_batches(&self, items: &[Item]) -> bool {
+        find_forged_batches(&self.chain.ledger, items.iter().filter_map(Item::as_batch)).is_empty()
     }
 
     /// `lanes` is set if the block has been assembled here.

@@ -235,9 +235,7 @@ impl<S: Store> Replica<S> {
     ) {
         if let Some(peer) = self.peers.by_bank.get_mut(&sender) {
             (peer.reported_state, peer.has_full_history) = (Some(state), is_full);
-            // A setting changes only with a restart, and each change of the path repeats all open batches.
-            if peer.prefers_lanes.is_none() {
-                peer.prefers_lanes = Some(prefers_lanes);
+            if self.path_selector.record_preference(sender, prefers_lanes) {
                 self.review_data_path();
             }
         }

@@ -9,6 +9,7 @@ use crate::{
     data_path::pacing::INTERVAL_PER_VOTER_US,
     ordering::{deferred::DeferredMessage, proposals::MAX_BLOCK_BYTES},
     peers::{
+        Peers,
         fragments::Assembled,
         waste::{BYTES_PER_MS, MESSAGE_COSTS},
     },
@@ -24,6 +25,14 @@ const MIN_THROTTLE_US: u64 = 100_000;
 const RECEIVING_TIMEOUT_US: u64 = 1_000_000;
 /// The limit for the incomplete messages of all peers together.
 const MAX_INCOMPLETE_BYTES: usize = 128 << 20;
+
+impl Peers {
+    /// Returns true while a large message of `bank` is arriving.
+    pub fn is_receiving_from(&self, bank: BankId, now_us: u64) -> bool {
+        let last_us = self.by_bank.get(&bank).and_then(|peer| peer.assembler.get_last_fragment_us());
+        last_us.is_some_and(|last_us| now_us < last_us + RECEIVING_TIMEOUT_US)
+    }
+}
 
 impl<S: Store> Replica<S> {
     pub(crate) fn receive_message(&mut self, sender: BankId, message: Message) -> Fallible {
@@ -154,10 +163,8 @@ impl<S: Store> Replica<S> {
         peer.is_some_and(|peer| peer.waste[channel as usize].exempt_interruption(byte_count, now_us))
     }
 
-    /// Returns true while a large message of `bank` is arriving.
     pub(crate) fn is_receiving_from(&self, bank: BankId) -> bool {
-        let last_us = self.peers.by_bank.get(&bank).and_then(|peer| peer.assembler.get_last_fragment_us());
-        last_us.is_some_and(|last_us| self.now.monotonic_us < last_us + RECEIVING_TIMEOUT_US)
+        self.peers.is_receiving_from(bank, self.now.monotonic_us)
     }
 
     /// Returns false if the peer is throttled. The leader never is: it can waste its view anyway.

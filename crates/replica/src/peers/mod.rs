@@ -30,8 +30,6 @@ const PINGS_PER_JUMP: usize = 2;
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
     pub is_connected: bool,
-    /// A connection has closed since the peer last withdrew a complete large batch from its lane.
-    pub was_disconnected: bool,
     pub progress: Progress,
     /// `progress` lacked more blocks than votes can supply, and the peer has cast no current vote since.
     pub needs_catch_up: bool,
@@ -39,8 +37,6 @@ pub(crate) struct Peer {
     pub is_lagging: bool,
     pub reported_state: Option<MemberState>,
     pub has_full_history: bool,
-    /// From the first health report on the current connection.
-    pub prefers_lanes: Option<bool>,
     /// The oldest claim that this node has not reached, and when it arrived.
     pub claim: Option<(Progress, u64)>,
     /// When the oldest ping went out that no message has followed.
@@ -53,8 +49,6 @@ pub(crate) struct Peer {
     pub banned_until_us: u64,
     /// The peer has said that it is starting and far behind, so it cannot follow a view or lead.
     pub restoring_until_us: u64,
-    /// For governance and for batches, so that a stale or forged proof does not hold up the batches of the peer's clients.
-    pub items_banned_until_us: [u64; 2],
     pub sync_request_id: Option<u64>,
     pub sync_backoff: Backoff,
     /// The lowest bank at the peer's site, by its own account.

@@ -9,7 +9,9 @@ use meridel_types::{
 };
 
 use crate::{
-    MarkedBlock, Replica, RequestId, Store, Work, data_path::inline_work::Duty, message::compute_marker_key,
+    MarkedBlock, Replica, RequestId, Store, Work,
+    data_path::{inline_work::Duty, outbox::build_overload_error},
+    message::compute_marker_key,
     ordering::chain::Block,
 };
 
@@ -85,7 +87,8 @@ impl<S: Store> Replica<S> {
         if let Some(bank) = query.bank.filter(|bank| self.chain.ledger.find_member(*bank).is_none()) {
             self.respond(id, Response::Error(ErrorCode::NotFound.with(format!("{bank} is not a member"))));
         } else if self.reads.waiting_count + self.reads.unmarked.len() >= MAX_WAITING_READ_COUNT {
-            self.refuse_overload(id);
+            self.count_event("overload_refusals");
+            self.respond(id, Response::Error(build_overload_error()));
         } else {
             self.reads.unmarked.push((id, query));
         }

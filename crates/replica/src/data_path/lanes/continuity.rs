@@ -2,10 +2,11 @@
 //!
 //! Rule: docs/protocol.md#lanes-across-epochs. Test: crates/sim/tests/scenarios/lane_lifecycle.rs.
 
+use meridel_consensus::LeaderSchedule;
 use meridel_ledger::Ledger;
 use meridel_types::{BankId, MemberRecord, Membership};
 
-use crate::LaneId;
+use crate::{Acknowledgments, LaneId, LaneRange, Message};
 
 /// For each voter of an epoch, its index in the previous one.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -71,12 +72,23 @@ impl Continuity {
     }
 
     /// Returns true if lane data and handoffs of `epoch` belong to the current lanes.
-    pub fn includes_epoch(&self, epoch: u64) -> bool {
+    fn includes_epoch(&self, epoch: u64) -> bool {
         (self.first_epoch..=self.epoch).contains(&epoch)
     }
 
+    /// Returns true for a message that concerns the current lanes, even if it names an earlier epoch.
+    pub fn covers_message(&self, message: &Message) -> bool {
+        matches!(
+            message,
+            Message::LaneData(_)
+                | Message::LaneReference(_)
+                | Message::Handoff { .. }
+                | Message::Acknowledgments(_)
+        ) && message.get_epoch().is_some_and(|epoch| self.includes_epoch(epoch))
+    }
+
     /// Returns the current id of the lane that had `id` in `epoch`.
-    pub fn translate_lane(&self, id: LaneId, epoch: u64) -> Option<LaneId> {
+    fn translate_lane(&self, id: LaneId, epoch: u64) -> Option<LaneId> {
         match self.epoch.checked_sub(epoch)? {
             0 => Some(id),
             1 => self.voter_map.translate_lane(id),
@@ -84,8 +96,29 @@ impl Continuity {
         }
     }
 
-    pub fn record_closing_block(&mut self, view: u64, next_leader: BankId) {
-        self.next_leader = Some((view, next_leader));
+    /// Returns `acknowledgments` with the current ids of their lanes, and without the lanes that have ended.
+    pub fn translate_acknowledgments(&self, acknowledgments: &Acknowledgments) -> Acknowledgments {
+        let ranges = acknowledgments.ranges.iter().filter_map(|range| {
+            Some(LaneRange { lane: self.translate_lane(range.lane, acknowledgments.epoch)?, ..*range })
+        });
+        Acknowledgments { ranges: ranges.collect(), ..*acknowledgments }
+    }
+
+    /// Runs for a block of `view` that leads to the epoch of `next`. Returns false if `has_proof` against each of
+    /// its first f + 1 leaders.
+    pub fn record_closing_block(
+        &mut self,
+        view: u64,
+        next: &Ledger,
+        has_proof: impl Fn(BankId) -> bool,
+    ) -> bool {
+        let membership = next.get_membership();
+        let schedule = LeaderSchedule::from_membership(membership, next.get_epoch_rule_set());
+        let mut leaders = (0..=membership.get_fault_bound().into())
+            .filter_map(|view| Some(membership.get_voter(schedule.find_leader(view))?.bank));
+        let Some(leader) = leaders.find(|bank| !has_proof(*bank)) else { return false };
+        self.next_leader = Some((view, leader));
+        true
     }
 
     /// No batch follows a closing block, so only the next epoch's leader needs acknowledgments. A block without a

@@ -7,7 +7,7 @@ use meridel_types::{Hash, SignedBatch};
 use super::references::References;
 use crate::LaneData;
 
-pub(super) const LENGTH_PREFIX_BYTES: usize = 4;
+pub(crate) const LENGTH_PREFIX_BYTES: usize = 4;
 
 #[derive(Clone, Debug)]
 pub(super) struct Record {

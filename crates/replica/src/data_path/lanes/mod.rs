@@ -14,6 +14,7 @@ mod sender;
 #[cfg(test)]
 mod tests;
 mod verification;
+mod withdrawals;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -21,20 +22,23 @@ pub(crate) use assembly::{Assembly, Skip, assemble_block};
 pub(crate) use continuity::{Continuity, VoterMap};
 pub(crate) use cutter::{CutLimits, Cutter, compute_metering_us};
 pub(crate) use forwarding::{Content, Demand, ForgedChunks, Forwarding, Sources};
+pub(crate) use lane::LENGTH_PREFIX_BYTES;
 use lane::{Lane, Record};
 pub use lane::{compute_checksum, extend_hash};
 use meridel_ledger::{Ledger, Unorderable, Wait};
 use meridel_types::{BatchKey, Hash, Membership, SignedBatch};
 use parking::Parking;
-pub(crate) use referenced::DueReference;
+use referenced::DueReference;
 use sender::Sender;
 use verification::Slice;
 pub(crate) use verification::find_forged_batches;
 pub use verification::{VerificationJob, VerificationResult};
+pub(crate) use withdrawals::Withdrawals;
 
 use crate::{
     Acknowledgments, LaneData, LaneId, LaneRange, LaneStatus, MAX_SMALL_BATCH_BYTES, SizeClass, Status,
     data_path::{load_meter::LoadLimits, timing::Timing},
+    ordering::chain::{BlockKey, Chain},
 };
 
 /// Above 10,000 transfers with the longest references.
@@ -624,6 +628,14 @@ impl Lanes {
     /// Ordered ends fall back to the committed ones. The caller then records the new branch.
     pub fn rewind_ordered_ends(&mut self) {
         self.lanes.iter_mut().for_each(Lane::rewind_ordered_end);
+    }
+
+    /// Marks what the branch of `tip` has ordered, and nothing else.
+    pub fn follow_branch(&mut self, chain: &Chain, tip: BlockKey) {
+        self.rewind_ordered_ends();
+        for block in Vec::from_iter(chain.get_branch(tip)).into_iter().rev() {
+            self.record_ordered(block.get_held_ranges());
+        }
     }
 
     pub fn restart_timers(&mut self) {

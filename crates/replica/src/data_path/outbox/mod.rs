@@ -5,7 +5,9 @@
 mod abandoned;
 mod carriers;
 mod chains;
+mod checks;
 mod entries;
+mod routes;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +20,8 @@ use chains::AllowedCarriers;
 pub(crate) use entries::EntryId;
 use entries::{Debtor, Entries, Entry, State};
 use meridel_ledger::Wait;
-use meridel_types::{BankId, Error, ErrorCode, Hash, SignedBatch};
+use meridel_types::{BankId, Error, ErrorCode, ExecutedEntry, Hash, SignedBatch};
+pub(crate) use routes::Reliability;
 
 use crate::{
     LaneStatus, SizeClass,
@@ -26,6 +29,7 @@ use crate::{
         carrier::MIN_SHARE_BYTES, fair_queue::FairQueue, leader_budgets::HandoffWindow, waits::WaitLimits,
     },
     peers::Backoff,
+    queries::latency::BatchSample,
 };
 
 /// By class: what the own bank may have open, and what any other may.
@@ -50,8 +54,6 @@ const MAX_HANDOFF_AGE_US: u64 = 1_000_000;
 const MIN_CONGESTED_HANDOFF_BYTES: u64 = 4 << 10;
 /// While lanes have queues, all origins together may also hand off this many times `load_bytes`: about a second.
 const LOAD_SHARE_COUNT: u64 = 5;
-/// Without lanes, the blocks of small batches that an origin without recent commits may have at the leader.
-const UNPROVEN_BLOCK_COUNT: u64 = 2;
 /// A placement is late once one that is this much younger, beyond the usual latency, has committed.
 const OVERTAKING_MARGIN_US: u64 = 40_000;
 /// Overtaking is no evidence while a backlog is this old: lanes then have queues, and a copy would lengthen them.
@@ -70,6 +72,8 @@ const MAX_DOUBLING_COUNT: u32 = 4;
 const TIMEOUTS_PER_HALVING: u64 = 4;
 /// A scan visits every entry that lacks its predecessor.
 const ORPHAN_SCANS_PER_TIMEOUT: u64 = 4;
+/// About this many entries of a block are looked up to measure latency.
+const LATENCY_SAMPLE_COUNT: usize = 64;
 /// Ranks an avoided route behind all others.
 const AVOIDED_PENALTY_BYTES: u64 = 1 << 40;
 
@@ -185,13 +189,17 @@ impl Outbox {
         )
     }
 
-    /// Returns when the entry with this content was inserted, and when it was placed, if it still is.
-    pub fn find_times_us(&self, content_hash: Hash) -> Option<(u64, u64)> {
-        let entry = self.entries.find_entry(&self.entries.find_content(content_hash)?)?;
-        match entry.state {
-            State::Placed { placed_us, .. } => Some((entry.inserted_us, placed_us)),
-            _ => Some((entry.inserted_us, entry.inserted_us)),
-        }
+    /// Returns the times of some of the `entries` of the block at `height` that this outbox still holds.
+    pub fn sample_latencies(&self, entries: &[ExecutedEntry], height: u64) -> Vec<BatchSample> {
+        let stride = entries.len() / LATENCY_SAMPLE_COUNT + 1;
+        let find_sample = |executed: &ExecutedEntry| {
+            let id = self.entries.find_content(executed.entry.as_batch()?.get_content_hash())?;
+            let &Entry { state, inserted_us: admitted_us, .. } = self.entries.find_entry(&id)?;
+            let placed_us = if let State::Placed { placed_us, .. } = state { placed_us } else { admitted_us };
+            Some(BatchSample { admitted_us, placed_us, weight: stride as u64 })
+        };
+        // Entries are ordered by lane, so a fixed offset would always miss the same short ranges.
+        entries.iter().skip(height as usize % stride).step_by(stride).filter_map(find_sample).collect()
     }
 
     pub fn find_batch(&self, id: &EntryId) -> Option<&SignedBatch> {
@@ -267,11 +275,6 @@ impl Outbox {
             || (class == SizeClass::Small
                 && byte_count < own_bytes.min(self.load_bytes as usize)
                 && self.get_byte_count() < 2 * own_bytes)
-    }
-
-    /// Whether any batch waits for the commit of its predecessor.
-    pub fn has_chain(&self) -> bool {
-        self.entries.has_dependencies()
     }
 
     fn has_successors(&self, batch: &SignedBatch) -> bool {
@@ -450,41 +453,6 @@ impl Outbox {
 
     pub fn set_load_bytes(&mut self, byte_count: u64) {
         self.load_bytes = byte_count;
-    }
-
-    /// Returns the route through the own lane.
-    pub fn build_own_route(&self, class: SizeClass, grant_bytes: u64, is_saturated: bool) -> Route {
-        self.carriers.build_own_route(self.own_bank, class, grant_bytes, is_saturated)
-    }
-
-    /// Returns the route through another voter's lane, of which this node holds `lane_bytes`.
-    pub fn build_route(
-        &mut self,
-        carrier: BankId,
-        class: SizeClass,
-        lane_bytes: u64,
-        is_near: bool,
-        now_us: u64,
-    ) -> Route {
-        self.carriers.build_route(carrier, class, lane_bytes, is_near, now_us)
-    }
-
-    /// Returns the only route of an epoch without lanes. The window is sized for blocks that grow. If `block_bytes`
-    /// keeps them small, it would hold a minute of this node's share under overload, none of which can be refused.
-    pub fn build_leader_route(
-        &mut self,
-        leader: BankId,
-        class: SizeClass,
-        block_bytes: u64,
-        now_us: u64,
-    ) -> Route {
-        let mut limit_bytes = self.handoff_window.get_byte_count();
-        if class == SizeClass::Small {
-            let unproven_bytes = UNPROVEN_BLOCK_COUNT * block_bytes.clamp(1, limit_bytes);
-            limit_bytes = limit_bytes.min(unproven_bytes + self.count_recent_handoff_bytes(now_us));
-        }
-        let grant_bytes = limit_bytes.saturating_sub(self.carriers.get_open_bytes(leader, class));
-        Route { carrier: leader, cost_bytes: 0, grant_bytes }
     }
 
     /// Repeats all placements for the next leader of an epoch without lanes.
@@ -896,17 +864,5 @@ impl Outbox {
         if self.entries.find_entry(&id).is_some_and(|entry| entry.attempt_count == 0) {
             self.entries.count_attempt(id);
         }
-    }
-
-    pub fn list_entries(&self) -> Vec<EntryId> {
-        self.entries.list_entries().map(|(id, _)| id).collect()
-    }
-
-    pub fn list_debtor_entries(&self, debtor: BankId) -> Vec<EntryId> {
-        self.entries
-            .list_entries()
-            .filter(|(_, entry)| entry.batch.debtor == debtor)
-            .map(|(id, _)| id)
-            .collect()
     }
 }

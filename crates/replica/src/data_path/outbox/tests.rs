@@ -78,7 +78,10 @@ fn a_grant_is_reduced_by_the_handoffs_that_its_status_does_not_cover() {
             echo_us,
             2_000,
         );
-        assert_eq!(outbox.build_route(get_bank(1), SizeClass::Small, 0, true, now_us).grant_bytes, expected);
+        assert_eq!(
+            outbox.carriers.build_route(get_bank(1), SizeClass::Small, 0, true, now_us).grant_bytes,
+            expected
+        );
     }
 }
 
@@ -86,11 +89,14 @@ fn a_grant_is_reduced_by_the_handoffs_that_its_status_does_not_cover() {
 fn lanes_rank_as_own_near_far_and_saturated() {
     let mut outbox = build_outbox(&[]);
     outbox.record_status(get_bank(3), [LaneStatus { is_saturated: true, ..LaneStatus::default() }; 2], 0, 0);
-    let own_bytes = outbox.build_own_route(SizeClass::Small, 1, false).cost_bytes;
+    let own_bytes = outbox.carriers.build_own_route(get_bank(0), SizeClass::Small, 1, false).cost_bytes;
     let [near_bytes, far_bytes, long_bytes, saturated_bytes] =
         [(1, 0, true), (2, 0, false), (1, 50_000, true), (3, 0, true)].map(
             |(carrier, lane_bytes, is_near)| {
-                outbox.build_route(get_bank(carrier), SizeClass::Small, lane_bytes, is_near, 0).cost_bytes
+                outbox
+                    .carriers
+                    .build_route(get_bank(carrier), SizeClass::Small, lane_bytes, is_near, 0)
+                    .cost_bytes
             },
         );
     assert!([own_bytes, near_bytes, far_bytes, long_bytes, saturated_bytes].is_sorted_by(|a, b| a < b));

@@ -2,15 +2,13 @@
 
 use std::sync::Arc;
 
-use meridel_types::{BankId, Hash, Item, Payload, StatementKind};
+use meridel_types::{Hash, Item, Payload};
 
 use super::{
     RECHECK_DELAY_US, Staging,
     cache::{MAX_STAGED_COUNT, State, compute_batch_hash},
 };
-use crate::{
-    Fallible, Message, Proposal, Relayed, Replica, SizeClass, StagedProposal, Store, replica::Disposition,
-};
+use crate::{Proposal, Relayed, SizeClass, StagedProposal};
 
 /// Returns `proposal`, which must lack a justification, with the batches of `hashes` named instead of included.
 pub(crate) fn omit_staged_batches(proposal: &Arc<Proposal>, hashes: &[Hash]) -> Relayed {
@@ -37,7 +35,26 @@ impl Relayed {
     }
 }
 
+impl StagedProposal {
+    pub(crate) fn is_bounded(&self) -> bool {
+        self.batches.len() <= MAX_STAGED_COUNT
+    }
+}
+
 impl Staging {
+    /// Returns the proposal with its staged batches included, or `None` if this node lacks one.
+    pub fn restore_proposal(
+        &self,
+        StagedProposal { proposal, batches }: &StagedProposal,
+    ) -> Option<Proposal> {
+        let mut whole = proposal.clone();
+        for (index, hash) in batches {
+            let items = &mut whole.payload.items;
+            items.insert(items.len().min(*index as usize), Item::Batch(self.find_batch(hash)?.clone()));
+        }
+        Some(whole)
+    }
+
     pub fn has_due_batch(&self, now_us: u64) -> bool {
         self.cache.find_due_index(now_us).is_some()
     }
@@ -72,29 +89,5 @@ impl Staging {
     pub fn count_proposed_bytes(&self, height: u64) -> usize {
         let proposed = self.cache.batches.iter().filter(|cached| cached.state == State::Proposed { height });
         proposed.map(|cached| cached.batch.get_encoded_length()).sum()
-    }
-}
-
-impl<S: Store> Replica<S> {
-    /// Restores the whole proposal, which then takes every check of one that has arrived whole.
-    pub(crate) fn handle_staged_proposal(
-        &mut self,
-        sender: BankId,
-        StagedProposal { proposal, batches }: &StagedProposal,
-    ) -> Fallible<Disposition> {
-        if self.has_lanes() || batches.len() > MAX_STAGED_COUNT {
-            return Ok(Disposition::Done);
-        }
-        if self.is_obsolete(sender, proposal) {
-            self.record_return_path(sender, &proposal.header, StatementKind::Prepare);
-            return Ok(Disposition::Done);
-        }
-        let mut whole = proposal.clone();
-        for (index, hash) in batches {
-            let Some(batch) = self.staging.find_batch(hash) else { return Ok(Disposition::Deferred) };
-            let items = &mut whole.payload.items;
-            items.insert(items.len().min(*index as usize), Item::Batch(batch.clone()));
-        }
-        self.dispatch_message(sender, &Message::Proposal(Arc::new(whole)))
     }
 }

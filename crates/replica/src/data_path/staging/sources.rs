@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use meridel_types::{BankId, Hash};
 
-use crate::{Inventory, data_path::lanes::MAX_LARGE_BATCH_BYTES};
+use crate::{
+    Inventory,
+    data_path::{context::Context, lanes::MAX_LARGE_BATCH_BYTES},
+};
 
 /// A download below 50 kB/s, a quarter of the least bulk pace, no longer holds up the next one.
 const MAX_US_PER_BYTE: u64 = 20;
@@ -57,7 +60,7 @@ pub(super) struct Sources {
     by_bank: BTreeMap<BankId, Source>,
     download: Option<Download>,
     /// The number of downloads that have failed in a row.
-    pub failure_count: usize,
+    failure_count: usize,
     view_started_us: u64,
     /// Orders the sources whose turn came before this view, so that the same ones do not go first at every leader.
     order_factor: u64,
@@ -115,6 +118,14 @@ impl Sources {
         }));
         holders.sort_unstable();
         holders.into_iter().map(|(_, bank)| bank).collect()
+    }
+
+    pub fn list_voting_holders(&self, hash: &Hash, context: &Context) -> Vec<BankId> {
+        self.list_holders(hash).into_iter().filter(|bank| context.find_voter(*bank).is_some()).collect()
+    }
+
+    pub fn get_failure_count(&self) -> usize {
+        self.failure_count
     }
 
     pub fn is_held_by(&self, bank: BankId, hash: &Hash) -> bool {

@@ -295,7 +295,7 @@ impl<S: Store> Replica<S> {
         self.catch_up.replay.invalidate_jobs();
         // The last entry below the snapshot starts the next restore.
         self.state_sync.table_restore = TableRestore::Complete;
-        self.admission.is_governance_check_due = true;
+        self.admission.request_governance_check();
         self.finish_commit(&certificate)
     }
 

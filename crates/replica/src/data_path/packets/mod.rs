@@ -2,8 +2,11 @@
 //!
 //! A packet costs more than its bytes, so whatever is not urgent waits for the next prepare vote.
 
+mod contents;
+
 use std::collections::{BTreeMap, VecDeque};
 
+pub(crate) use contents::{LaneSchedule, compute_spacing_us};
 use meridel_types::{BankId, SignedBatch};
 
 use crate::{Message, Status, data_path::timing::select_reached_value};
@@ -86,11 +89,11 @@ impl Path {
 
 /// What is due for one peer.
 #[derive(Debug)]
-pub(crate) struct Packet {
-    pub recipient: BankId,
+struct Packet {
+    recipient: BankId,
     /// Without the epoch and the lanes.
-    pub status: Status,
-    pub handoffs: Vec<SignedBatch>,
+    status: Status,
+    handoffs: Vec<SignedBatch>,
 }
 
 #[derive(Debug, Default)]
@@ -112,6 +115,8 @@ pub(crate) struct Packets {
     /// When the last tick ran, if work waited then.
     tick_us: Option<u64>,
     turn_delay_us: u64,
+    /// The value of `LaneSchedule::takes_lane_data` that the peers have last been told.
+    has_taken_lane_data: bool,
 }
 
 impl Packets {
@@ -232,11 +237,6 @@ impl Packets {
         self.held.push((recipients, message));
     }
 
-    /// The caller schedules a packet for `carrier`.
-    pub fn hold_handoff(&mut self, carrier: BankId, batch: SignedBatch) {
-        self.paths.entry(carrier).or_default().handoffs.push(batch);
-    }
-
     pub fn drop_handoffs(&mut self, is_lost: impl Fn(BankId) -> bool) {
         self.paths.iter_mut().filter(|(bank, _)| is_lost(**bank)).for_each(|(_, path)| path.handoffs.clear());
     }
@@ -250,7 +250,7 @@ impl Packets {
     }
 
     /// Returns the packets that are due, in the order of their recipients, and the held messages for those.
-    pub fn take_due_packets(&mut self, now_us: u64) -> (Vec<Packet>, Vec<(Vec<BankId>, Message)>) {
+    fn take_due_packets(&mut self, now_us: u64) -> (Vec<Packet>, Vec<(Vec<BankId>, Message)>) {
         let mut packets = Vec::new();
         for (recipient, _) in self.due_us.extract_if(.., |_, due_us| *due_us <= now_us) {
             let path = self.paths.entry(recipient).or_default();
