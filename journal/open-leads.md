@@ -16,7 +16,6 @@ Model testers of the fixes for 0.5.0 saw each of these once:
 
 - Four payments stayed held after one of six load runs with withdrawals, kills and halts. [Three possible causes](bugs/payments-stay-held.md) are fixed. The run's logs were lost.
 - With ledger time 10 days ahead, an offline `motion propose freeze` was refused as expired. `meridel freeze` worked.
-- Root's `keys rotate` wrote the gateway user's key, and then failed on a `--public-output` in root's directory.
 - On an overloaded machine, two nodes refused connections after a start. A third stayed in `recovering`, for which [one cause](bugs/late-snapshot-refused.md) is now fixed. Their logs were lost.
 
 Later work left these, without a test:

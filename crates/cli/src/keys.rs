@@ -12,7 +12,9 @@ use meridel_keystore::{
     replace_member, write_member,
 };
 use meridel_node::NodeConfig;
-use meridel_types::{Addresses, BankId, Genesis, Hash, KeyRole, Member, MemberSecrets, SignatureScheme};
+use meridel_types::{
+    Addresses, BankId, Genesis, Hash, KeyRole, Member, MemberSecrets, ProvenKey, SignatureScheme,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -208,7 +210,9 @@ fn rotate_key(arguments: RotateArguments, output: &Output) -> Result<()> {
     let protection = protection.map_or(Protection::None, |(_, protection)| protection);
     let (key_file, key) = StoredKey::generate(&key_output, bank, role, scheme, &protection)?;
     key_file.write()?;
-    create_json(&public_output, &PublicKeyFile { version: PUBLIC_KEY_FILE_VERSION, bank, key })?;
+    // No motion can name a key without its public file, and its key file would block the next attempt.
+    create_json(&public_output, &PublicKeyFile { version: PUBLIC_KEY_FILE_VERSION, bank, key })
+        .inspect_err(|_| _ = std::fs::remove_file(&key_output))?;
     let public_key = key_file.format_public_key();
     output.print_result(&json!({ "bank": bank, "role": role, "public_key": public_key }), || {
         format!(
@@ -298,11 +302,11 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
         arguments;
     let member_path = directory.join(MEMBER_FILE_NAME);
     let (genesis, mut member) = (read_genesis(&genesis_path)?, read_member(&member_path)?);
-    let adds_node = host.is_some();
+    let (adds_node, had_node) = (host.is_some(), member.has_node());
     if adds_node {
         let addresses = AddressArguments { host, no_node: false, base_port }.build_addresses()?;
         ensure!(
-            !member.has_node() || member.addresses == addresses,
+            !had_node || member.addresses == addresses,
             "{} already has a node at {}, but --host and --base-port name {}",
             member_path.display(),
             member.addresses.peer,
@@ -323,9 +327,13 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
     );
     member.verify(genesis.signature_scheme)?;
     let key_directory = directory.join(KEY_DIRECTORY_NAME);
-    let transport_key = read_node_keys(&key_directory, bank)?.transport_key.get_public_key();
+    let transport_key = read_node_keys(&key_directory, bank)?.transport_key;
+    // A registered member may have rotated the key since. Its client pins the new node to the key in `member`.
+    if adds_node && !had_node {
+        member.transport_key = ProvenKey::new(bank, KeyRole::Transport, &transport_key);
+    }
     ensure!(
-        transport_key == member.transport_key.key,
+        transport_key.get_public_key() == member.transport_key.key,
         "the transport key is not the one in {MEMBER_FILE_NAME}"
     );
     if !member.has_node() {

@@ -41,6 +41,19 @@ fn wait_until_voting(devnet: &Devnet, index: usize, epoch: u64) {
 }
 
 #[test]
+fn failed_rotation_leaves_no_key_file_and_can_be_repeated() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.create_cluster(4);
+    let command = format!(
+        "keys rotate --bank {} --role voting --genesis genesis.json --key-output voting-2.key --public-output",
+        get_bank(0)
+    );
+    workspace.run_failing(&format!("{command} missing/voting.json"), "missing/voting.json");
+    assert!(!workspace.get_path("voting-2.key").exists());
+    workspace.run_json(&format!("{command} voting.json"));
+}
+
+#[test]
 fn motion_needs_a_quorum_and_executes_once() {
     let workspace = Workspace::new();
     let _devnet = workspace.start_cluster(4);

@@ -50,6 +50,15 @@ fn a_member_without_a_node_pays_and_reads_through_other_nodes_and_is_nobodys_pee
 
 #[test]
 fn a_member_without_a_node_adds_one_and_is_admitted() {
+    add_node_and_admit(&[]);
+}
+
+#[test]
+fn a_member_that_has_rotated_its_keys_adds_a_node_and_is_admitted() {
+    add_node_and_admit(&["transport", "payment", "voting"]);
+}
+
+fn add_node_and_admit(rotated_roles: &[&str]) {
     let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
     let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
     let port = port_owner.get_node(0).read_config().unwrap().network.listen.port();
@@ -60,6 +69,14 @@ fn a_member_without_a_node_adds_one_and_is_admitted() {
     workspace.pass_motion("register small/member.json");
     workspace.run_json(&format!("members {CONFIG}"));
     workspace.run_failing(&init, "pass --host");
+    for role in rotated_roles {
+        let outputs = format!("--key-output new.key --public-output {role}.json");
+        workspace
+            .run_json(&format!("keys rotate --bank {BANK} --role {role} --genesis genesis.json {outputs}"));
+        workspace.pass_motion(&format!("replace-key {role}.json"));
+        let key_path = workspace.get_path(&format!("small/keys/{role}.key"));
+        std::fs::rename(workspace.get_path("new.key"), key_path).unwrap();
+    }
 
     let addresses = format!("--host 127.0.0.1 --base-port {port}");
     let [client_config, member] =
