@@ -199,6 +199,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "stayed at the slow node")]
+    fn known_issue_a_chain_moves_at_most_2500_batches_a_second() {
+        let start_time = Instant::now();
+        let (mut substitutes, mut unmoved_count) = (build_substitutes(30, start_time), 0);
+        // A gateway's 10,000 payments a second for 1 s, each of which is answered at once.
+        for index in 0..10_000 {
+            let now = start_time + index * Duration::from_micros(100);
+            match substitutes.reserve_node(get_bank(0), 300, true, now) {
+                Some(bank) => substitutes.release_node(bank),
+                None => unmoved_count += 1,
+            }
+        }
+        assert_eq!(unmoved_count, 0, "batches of the chain stayed at the slow node");
+    }
+
+    #[test]
     fn a_chain_uses_only_the_first_node() {
         let now = Instant::now();
         let mut substitutes = build_substitutes(3, now);
