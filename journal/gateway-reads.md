@@ -26,7 +26,7 @@ The id is random for each process, so a copy of the journal cannot continue the 
 - **`allow_similar`** records a declaration with its first signature, which a duplicate must not get. Such payments still wait for a read.
 - **A bank that mixes clients.** Each end of a streak makes every batch in flight stale. After one, the gateway reads before each payment until a streak has lasted 30 s. Its own withdrawals carry its id, so they end none.
 
-An outage or a jump of ledger time is seen up to 1 s later than before. A payment in that second is signed, and so cannot be withdrawn, like one that was in flight.
+An outage or a jump of ledger time is seen up to 1 s later than before. A payment in that second is signed, and so cannot be withdrawn, like one that was in flight. [`not_after_ms`](bugs/payment-in-flight-under-wrong-time.md) keeps it from an entry under a wrong time.
 A test found that such a payment kept its old cause in its report; it now gets that of the round.
 
 ## Result

@@ -257,6 +257,7 @@ components:
         queue: { $ref: "#/components/schemas/Priority" }
         trade: { $ref: "#/components/schemas/TradeTerms" }
         cancelled_position: { type: integer, minimum: 0, description: The debtor's batch whose waiting transfers this one cancels }
+        not_after_ms: { type: integer, minimum: 0, description: The latest ledger time at which this copy can be ordered }
     Priority:
       type: string
       enum: [normal, urgent]
@@ -364,7 +365,7 @@ components:
       type: string
       enum: [settled, insufficient_funds, unknown_creditor, unknown_currency, unknown_account,
         balance_overflow, atomic_batch_rejected, duplicate_uetr, repeated_uetr, debtor_frozen, member_suspended,
-        queued, queue_full, waiting_uetr, cancelled, expired]
+        queued, queue_full, waiting_uetr, cancelled, expired, key_replaced]
     BatchResult:
       oneOf:
         - { type: string, enum: [conflict, expired] }

@@ -1,12 +1,11 @@
-# A key replacement ends a queued message without an id for good (open)
+# A key replacement ended a queued message without an id for good
 
-**Found by** a test on real processes that crossed the queue with a gateway's failover.
+**Found by** a test on real processes that crossed the queue with a gateway's failover. No release had the bug.
 
-**Cause.** A replacement of the payment key ends the bank's waiting transfers as `cancelled`, like the bank's own cancellation. A cancelled message without an id stays DS02, so that a late retry cannot pay it.
-The runbook says to send it again under a new id, but the parameter `batch_id` does not pay it either. After a freeze, which has another outcome, a repetition settles. No money moves wrongly.
+**Cause.** A replacement of the payment key ended the bank's waiting transfers as `cancelled`, like the bank's own cancellation. A cancelled message without an id stays DS02, so that a late retry cannot pay it.
+So nothing could pay it after a failover, and the runbook needed a saved list to tell the two causes apart.
 
-**Workaround.** Give the message a `MsgId`.
+**Fix.** The ledger has the outcome `key_replaced`, and the gateway's code is unchanged: it treats that like an expiry. `DELETE` gives 409 for such a payment, since a 200 promises that no repetition settles.
+The gateway could instead have indexed the bank's cancellations. But a pruned or missing record would then have meant "pay again", and every other reader would still have seen one outcome.
 
-**Possible fix.** Tell the two causes apart. A retry must still not pay what the bank itself has cancelled.
-
-**Test.** `known_issue_a_key_replacement_ends_a_queued_message_without_an_id_for_good`.
+**Test.** `queued_message_without_an_id_is_paid_once_after_a_key_replacement`.

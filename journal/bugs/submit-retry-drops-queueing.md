@@ -1,11 +1,11 @@
-# A retry through `submit` drops the gateway's queueing (open)
+# A retry through `submit` dropped the gateway's queueing
 
-**Found by** a test on real processes that stopped a gateway between the acceptance of a payment and its time.
+**Found by** a test on real processes that stopped a gateway between the acceptance of a payment and its time. No release had the bug.
 
-**Cause.** Queueing is no content, so `submit` treats the file as a retry of the pending payment, but signs it with its own options. Without `--queue`, the ledger rejects an unfunded payment that the gateway would have queued, and the id is taken. No money moves wrongly.
+**Cause.** Queueing is no content, so `submit` treated the file as a retry of the pending payment, but signed it with its own options. Without `--queue`, the ledger rejected an unfunded payment that the gateway would have queued, and the id was taken.
+The priority in the queue and `deliver=true` were lost in the same way.
 
-**Workaround.** Repeat the options, or restart the gateway. After the rejection, send the payment under a new id.
+**Fix.** The check that finds the gateway's payment compares these options, and returns the retry with the gateway's. `submit` checks and signs that form. A lookup before the check would have raced with the gateway's acceptance,
+and refusing the retry would have made the user guess the options. The retry's own, shorter expiry still applies.
 
-**Possible fix.** Sign a retry with the queueing and the priority of the journal's pending payment.
-
-**Test.** `known_issue_a_retry_through_submit_drops_the_gateways_queueing`.
+**Test.** `retry_through_submit_keeps_the_queueing_and_the_delivery_that_the_gateway_has_accepted`.

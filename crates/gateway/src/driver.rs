@@ -19,7 +19,7 @@ use crate::{
     cancellation::RecordSender,
     identity::{BatchContent, Identity},
     journal::{Attempt, Delay, Journal, LedgerView, OrderedCopy, Verdict},
-    ledger_time::check_ledger_time,
+    ledger_time::{check_ledger_time, compute_not_after_ms},
     message::{Message, Payment},
     result::{PaymentResult, Refusal, is_conflict},
 };
@@ -167,12 +167,16 @@ impl Driver {
                 .map(|minutes| payment.limit_utc_offset(minutes, ledger.time_ms..=expires_at_ms));
             let message = self.seal_delivery(attempt).await?;
             let signer = self.journal.find_signer(attempt.streak.is_some());
-            let batch = Batch {
+            let mut batch = Batch {
                 utc_offset_minutes,
                 message,
                 signer,
                 ..payment.build_checked_batch(ledger, expires_at_ms)
             };
+            // Both conditions need version 4 of the rules.
+            if signer.is_some() {
+                batch.not_after_ms = Some(compute_not_after_ms(borsh::object_length(&batch)?));
+            }
             signed = Some(sign_batch(batch).await?);
             // The journal records a signature only once there is one, so a failed HSM blocks no withdrawal.
             if !attempt.has_key {
@@ -241,6 +245,7 @@ impl Driver {
                 | Delay::Withdrawn
                 | Delay::Suspended
                 | Delay::NoKey { .. }
+                | Delay::OtherOptions(_)
                 | Delay::BehindResumed { .. },
             ) => return Ok(None),
         };
@@ -297,7 +302,7 @@ impl Driver {
                 return Ok(PaymentResult::Ordered(receipt.into()));
             }
         }
-        let mut stale_check_count = 0;
+        let (mut payment, mut stale_check_count) = (Arc::clone(payment), 0);
         loop {
             let (VerifiedRead { ledger, halt, .. }, arrival) = self.scan_history().await?;
             check_ledger_time(ledger.time_ms)?;
@@ -305,7 +310,7 @@ impl Driver {
             let accepted_at_ms = ledger.time_ms.saturating_sub(1 + (arrival - start).as_millis() as u64);
             let expires_at_ms = payment.compute_expiry_ms(accepted_at_ms, validity_ms);
             let attempt = Attempt {
-                payment: Arc::clone(payment),
+                payment: Arc::clone(&payment),
                 sequence: None,
                 ledger,
                 expires_at_ms,
@@ -313,6 +318,10 @@ impl Driver {
                 streak: None,
             };
             let verdict = self.journal.check_payment(attempt.clone()).await?;
+            if let Verdict::Wait(Delay::OtherOptions(accepted)) = verdict {
+                payment = accepted;
+                continue;
+            }
             // Nodes would keep a copy until the halt ends. If it has expired by then, it uses up the id.
             let sign_batch = async |batch| match halt {
                 Some(halt) => Err(HaltError(halt).into()),

@@ -31,6 +31,12 @@ pub(crate) fn check_ledger_time(ledger_time_ms: u64) -> Result<(), TimeAheadErro
     if compute_lead_ms(ledger_time_ms) > MAX_LEAD_MS { Err(TimeAheadError) } else { Ok(()) }
 }
 
+/// Returns the `not_after_ms` of a batch of `batch_bytes` that is signed now. The ledger cannot tell a delay from
+/// a time that is ahead, so a large batch gets 1 ms for each byte, which lets it cross a slow link.
+pub(crate) fn compute_not_after_ms(batch_bytes: usize) -> u64 {
+    get_unix_ms() + MAX_LEAD_MS.unsigned_abs().max(batch_bytes as u64)
+}
+
 /// The start of an expiry by the local clock, stored while the two clocks disagree. The expiry in the journal
 /// then counts from ledger time, and is only an upper bound.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -183,6 +189,14 @@ mod tests {
     use meridel_types::DAY_MS;
 
     use super::*;
+
+    #[test]
+    fn only_a_large_batch_can_be_ordered_later_than_130_s_after_its_signature() {
+        for (batch_bytes, expected_ms) in [(0, 130_000), (130_000, 130_000), (1_900_000, 1_900_000)] {
+            let (start_ms, not_after_ms) = (get_unix_ms(), compute_not_after_ms(batch_bytes));
+            assert!((start_ms..=get_unix_ms()).contains(&(not_after_ms - expected_ms)), "{batch_bytes}");
+        }
+    }
 
     #[test]
     fn time_that_is_ahead_replaces_no_estimate() {

@@ -56,6 +56,8 @@ pub enum Reason {
     AmountExceedsOriginal,
     /// The transfer would have to wait, which the limits of the queue do not allow.
     QueueFull,
+    /// The bank's payment key was replaced while the transfer waited.
+    KeyReplaced,
     /// The message of the rejection states the cause.
     Other,
 }
@@ -69,7 +71,7 @@ impl Reason {
             Self::DuplicateMessage => "DU01",
             Self::DuplicateTransfer => "AM05",
             Self::RepeatedIdentifier | Self::PossibleDuplicate => "DU03",
-            Self::Withdrawn => "DS02",
+            Self::Withdrawn | Self::KeyReplaced => "DS02",
             Self::UnknownDebtor => "DNOR",
             Self::UnknownCreditor => "CNOR",
             Self::UnsupportedCurrency => "AM03",

@@ -57,8 +57,9 @@ impl PaymentStatus {
             Outcome::WaitingUetr => {
                 (Reason::RepeatedIdentifier, "a transfer with this UETR waits in the queue")
             }
-            Outcome::Cancelled => {
-                (Reason::Withdrawn, "the debtor cancelled the waiting transfer, or replaced its payment key")
+            Outcome::Cancelled => (Reason::Withdrawn, "the debtor cancelled the waiting transfer"),
+            Outcome::KeyReplaced => {
+                (Reason::KeyReplaced, "the debtor's payment key was replaced while the transfer waited")
             }
             Outcome::Expired => (Reason::Expired, "the transfer expired while it waited"),
             Outcome::InsufficientFunds => (Reason::InsufficientFunds, "insufficient funds"),

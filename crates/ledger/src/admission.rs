@@ -279,6 +279,10 @@ impl Ledger {
         batch
             .history_check
             .map_or(Ok(()), |check| self.validate_history_check(batch.debtor, check, time_ms))?;
+        let not_after_ms = batch.not_after_ms.unwrap_or(u64::MAX);
+        require(time_ms <= not_after_ms, ErrorCode::StaleHistoryCheck, || {
+            format!("not_after_ms is {not_after_ms}, and ledger time is {time_ms}")
+        })?;
         self.rules.get_state().map_or(Ok(()), |state| state.extension.streaks.check_batch(batch))?;
         if self.is_halted() || self.is_closing() {
             return Err(Unorderable::Deferred);

@@ -279,7 +279,7 @@ fn is_item_supported(rule_set: RuleSet, item: &Item) -> bool {
                 || (batch.cancellation.is_none() && batch.utc_offset_minutes.is_none()))
                 && (rule_set.has_queue || (!batch.can_wait() && batch.cancelled_position.is_none()))
                 && (rule_set.has_messages || batch.message.is_none())
-                && (rule_set.has_streaks || batch.signer.is_none())
+                && (rule_set.has_streaks || (batch.signer.is_none() && batch.not_after_ms.is_none()))
                 && (rule_set.has_sender_state
                     || (batch.transaction_ids.is_none()
                         && batch.withdrawal.is_none()

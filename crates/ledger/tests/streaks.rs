@@ -1,4 +1,4 @@
-//! The condition `signer`.
+//! The conditions `signer` and `not_after_ms`.
 
 mod support;
 
@@ -47,6 +47,22 @@ fn a_streak_ends_with_any_other_batch_of_its_debtor() {
     }
     let unchecked = Batch { history_check: None, ..build_signed(&fixture, 0, Some(8), Some(8)) };
     assert_eq!(get_error_code(fixture.submit_batch(unchecked)), ErrorCode::StaleHistoryCheck);
+}
+
+#[test]
+fn a_copy_after_its_not_after_time_gets_no_entry_and_leaves_its_id_free() {
+    let mut fixture = Fixture::new(4, 1);
+    let (batch, time_ms) = (build_signed(&fixture, 0, None, None), fixture.time_ms);
+    let limit_time = |time_ms| Batch { not_after_ms: Some(time_ms), ..batch.clone() };
+    for late in [limit_time(time_ms - 1), Batch { expires_at_ms: 0, ..limit_time(time_ms - 1) }] {
+        assert_eq!(get_error_code(fixture.submit_batch(late)), ErrorCode::StaleHistoryCheck);
+    }
+    assert!(fixture.submit_batch(limit_time(time_ms)).is_ok());
+    let result = Fixture::with_rules(4, 1, 3).submit_batch(Batch {
+        not_after_ms: Some(u64::MAX),
+        ..build_signed(&Fixture::with_rules(4, 1, 3), 0, None, None)
+    });
+    assert_eq!(get_error_code(result), ErrorCode::UnsupportedVersion);
 }
 
 #[test]

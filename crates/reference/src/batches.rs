@@ -45,7 +45,7 @@ impl Reference {
             && (rule_set.has_queue
                 || (batch.queue.is_none() && batch.trade.is_none() && batch.cancelled_position.is_none()))
             && (rule_set.has_messages || batch.message.is_none())
-            && (rule_set.has_streaks || batch.signer.is_none())
+            && (rule_set.has_streaks || (batch.signer.is_none() && batch.not_after_ms.is_none()))
             && (rule_set.has_sender_state
                 || (batch.transaction_ids.is_none()
                     && batch.withdrawal.is_none()
@@ -180,6 +180,8 @@ impl Reference {
         findings.record_if(self.is_allowance_used_up(debtor, time_ms), Event::AllowanceUsedUp);
         let is_due = batch.not_before_ms.is_none_or(|not_before_ms| not_before_ms <= time_ms);
         require!(findings, is_due, LedgerTime, "position {position} is ordered before its not_before_ms");
+        let is_timely = batch.not_after_ms.is_none_or(|not_after_ms| time_ms <= not_after_ms);
+        require!(findings, is_timely, LedgerTime, "position {position} is ordered after its not_after_ms");
         let (signer_id, rule_set) = (batch.signer.map(|signer| signer.id), self.get_rule_set());
         let (last_id, start, end) = self.streaks.entry(debtor).or_default();
         if *last_id != signer_id {

@@ -408,7 +408,7 @@ impl Reference {
             MotionAction::ReplaceKey { bank, role, key } => {
                 findings.record_if(role == KeyRole::Payment, Event::PaymentKeyReplaced);
                 if role == KeyRole::Payment {
-                    self.state.queue.mark_transfers(Outcome::Cancelled, |queued| queued.debtor == bank);
+                    self.state.queue.mark_transfers(Outcome::KeyReplaced, |queued| queued.debtor == bank);
                 }
                 if role == KeyRole::Governance {
                     self.state.restrictions.clear_unfreezes(bank);

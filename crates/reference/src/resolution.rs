@@ -145,7 +145,7 @@ impl Reference {
             );
             findings.events.push(match queued.outcome {
                 Outcome::Settled => Event::QueuedTransferSettled,
-                Outcome::Cancelled => Event::QueuedTransferCancelled,
+                Outcome::Cancelled | Outcome::KeyReplaced => Event::QueuedTransferCancelled,
                 Outcome::DebtorFrozen => Event::QueuedTransferFrozen,
                 Outcome::MemberSuspended => Event::QueuedTransferSuspended,
                 _ => Event::QueuedTransferExpired,

@@ -233,6 +233,18 @@ fn a_history_check_ends_with_its_day_and_with_a_reset() {
 }
 
 #[test]
+fn a_batch_is_not_ordered_after_its_not_after_time() {
+    for (version, not_after_ms, expected) in [
+        (4, u64::MAX, &[][..]),
+        (4, TEST_TIME_MS - 1, &[Rule::LedgerTime]),
+        (3, u64::MAX, &[Rule::Admission]),
+    ] {
+        let limit_time = |batch: &mut Batch| batch.not_after_ms = Some(not_after_ms);
+        assert_eq!(History::new(version).pay_with(0, &[(1, Settled)], limit_time), expected);
+    }
+}
+
+#[test]
 fn a_batch_that_requires_a_streak_follows_only_its_signer_since_its_check() {
     let pay_signed = |history: &mut History, id, required_size: Option<u64>| {
         history.pay_with(0, &[(1, Settled)], |batch| {

@@ -179,6 +179,10 @@ pub struct Batch {
     /// The position of the debtor's batch whose waiting transfers this batch cancels.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cancelled_position: Option<u64>,
+    /// The latest ledger time at which this copy can be ordered. Unlike an expired batch, a later copy gets no
+    /// entry, so its signer can sign the same content again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_after_ms: Option<u64>,
 }
 
 /// Defines the encoding of the conditions from the list of the optional ones, which is in the order of
@@ -222,7 +226,8 @@ define_conditions!(
     signer,
     queue,
     trade,
-    cancelled_position
+    cancelled_position,
+    not_after_ms
 );
 
 impl BorshSerialize for Batch {
@@ -278,6 +283,7 @@ impl Batch {
             queue: None,
             trade: None,
             cancelled_position: None,
+            not_after_ms: None,
         }
     }
 

@@ -35,10 +35,12 @@ define_formats! {
         QueueFull,
         /// Another transfer of the debtor with this UETR waits.
         WaitingUetr,
-        /// The debtor has cancelled the waiting transfer, or replaced its payment key.
+        /// The debtor has cancelled the waiting transfer.
         Cancelled,
         /// The transfer has waited past its batch's expiry, or through a reset of ledger time.
         Expired,
+        /// The debtor's payment key was replaced while the transfer waited.
+        KeyReplaced,
     }
 
     pub enum BatchResult {

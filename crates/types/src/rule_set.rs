@@ -39,7 +39,7 @@ pub struct RuleSet {
     pub has_controls: bool,
     /// The condition `message`.
     pub has_messages: bool,
-    /// The condition `signer`, and the state that it needs.
+    /// The conditions `signer` and `not_after_ms`, and the state that `signer` needs.
     pub has_streaks: bool,
     /// A member without a vote can have no addresses.
     pub has_members_without_nodes: bool,

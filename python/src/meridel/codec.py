@@ -121,6 +121,20 @@ class _StructCodec(Codec):
         return self.struct(**arguments)
 
 
+def _encode_flags(flags: int) -> bytes:
+    """Each byte holds seven flags, and its highest bit means that another byte follows."""
+    return bytes([flags]) if flags < 0x80 else bytes([0x80 | flags & 0x7F]) + _encode_flags(flags >> 7)
+
+
+def _read_flags(reader: Reader, flag_count: int) -> int:
+    byte = reader.read_tag(0x100 if flag_count > 7 else 1 << flag_count)
+    if byte < 0x80:
+        return byte
+    later_flags = _read_flags(reader, flag_count - 7)
+    check_format(later_flags > 0, "the flags end in a byte of 0")
+    return byte & 0x7F | later_flags << 7
+
+
 class _FlaggedStructCodec(_StructCodec):
     def __init__(self, struct: Any) -> None:
         super().__init__(struct)
@@ -138,8 +152,7 @@ class _FlaggedStructCodec(_StructCodec):
             parts = self._encode_fields(value)
             required, optional = parts[: len(self.required_names)], parts[len(self.required_names) :]
             flags = sum(part[0] << index for index, part in enumerate(optional))
-            flag_bytes = [flags] if flags < 0x80 else [0x80 | flags & 0x7F, flags >> 7]
-            cached = b"".join(required), bytes(flag_bytes) + b"".join(part[1:] for part in optional)
+            cached = b"".join(required), _encode_flags(flags) + b"".join(part[1:] for part in optional)
             vars(value)[_PARTS_ATTRIBUTE] = cached
         return cast(tuple[bytes, bytes], cached)
 
@@ -148,10 +161,7 @@ class _FlaggedStructCodec(_StructCodec):
 
     def decode(self, reader: Reader) -> Any:
         values = [codec.decode(reader) for name, codec in self.fields.items() if name in self.required_names]
-        flags = reader.read_bytes(1)[0]
-        if flags & 0x80:
-            flags = flags & 0x7F | reader.read_tag(1 << len(self.options) - 7) << 7
-            check_format(flags >= 0x80, "the flags end in a byte of 0")
+        flags = _read_flags(reader, len(self.options))
         for index, option in enumerate(self.options):
             values.append(option.inner.decode(reader) if flags >> index & 1 else None)
         return self.struct(*values)

@@ -286,6 +286,7 @@ class Batch(FlaggedOptions):
     queue: Priority | None = None
     trade: TradeTerms | None = None
     cancelled_position: U64 | None = None
+    not_after_ms: U64 | None = None
 
     def find_message(self, bank: str) -> bytes | None:
         """Returns the encrypted message if `bank` is its recipient, the creditor of the first transfer."""
@@ -622,6 +623,7 @@ class Outcome(StrEnum):
     WAITING_UETR = "waiting_uetr"
     CANCELLED = "cancelled"
     EXPIRED = "expired"
+    KEY_REPLACED = "key_replaced"
 
 
 @dataclass(frozen=True)

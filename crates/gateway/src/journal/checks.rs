@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use meridel_iso20022::{Reason, Rejection};
 use meridel_types::{DAY_MS, Date, Error, Hash, LedgerCommitment};
 
@@ -17,6 +17,7 @@ use super::{
     pending::{Decision, Event, Pending, Stage, apply_event, find_pending, list_pending_range},
     readings::verify_reading,
     records::Records,
+    requests::find_request,
     signatures::{SignedCopies, SignedTransactions, record_signature, remove_overtaken_signature},
     streak::{Streak, read_last_batches},
     timing::{Timing, check_times},
@@ -25,7 +26,7 @@ use super::{
 use crate::{
     classification::{Classification, Duplicate, KnownBatch, Status, classify_message, list_duplicates},
     identity::{BatchContent, Identity, SimilarPolicy, compute_signed_hash},
-    message::Payment,
+    message::{Delivery, Payment},
     result::Refusal,
 };
 
@@ -103,6 +104,9 @@ pub(crate) enum Delay {
     Suspended,
     /// Nothing but `Attempt::has_key` keeps it from being signed.
     NoKey { expires_at_ms: u64 },
+    /// `meridel submit` retries a payment that the gateway has accepted with other options. It must check and sign
+    /// this form instead, which has the gateway's.
+    OtherOptions(Arc<Payment>),
 }
 
 impl Journal {
@@ -375,12 +379,34 @@ fn find_verdict(records: Records, prepared: &mut PreparedAttempt) -> Result<(Ver
         let cause = format!("batch {:?} {status} in the gateway", message.batch_id);
         return wait(Delay::Behind { cause, sequence: Some(accepted_sequence), is_revocable: false });
     }
+    if let (Verdict::Sign { .. }, None, Some(accepted)) = (&verdict, sequence, accepted)
+        && let Some(payment) = apply_accepted_options(records, payment, accepted.sequence)?
+    {
+        return wait(Delay::OtherOptions(Arc::new(payment)));
+    }
     let has_claim = sequence.is_some() || copies.iter().any(|copy| copy.claim.signed_hash == signed_hash);
     let (first_policy, first_hash) = copies.first().map_or((payment.similar_policy, signed_hash), |copy| {
         (copy.claim.similar_policy, copy.claim.signed_hash)
     });
     let declared_hash = (first_policy == SimilarPolicy::Allow).then_some(first_hash);
     Ok((verdict, SignatureRecords { needs_claim: !has_claim, is_ordinary, declared_hash, open_hashes }))
+}
+
+/// Returns `retry` with the queueing and the delivered file of the gateway's payment `sequence`, or `None` if it
+/// has both. They are no content, so the first copy that is ordered sets them for good.
+fn apply_accepted_options(records: Records, retry: &Payment, sequence: u64) -> Result<Option<Payment>> {
+    let accepted = read_payment(records, &retry.batch.batch_id)?.payment;
+    let lacks_delivery = accepted.delivery.is_some() && retry.delivery.is_none();
+    if accepted.batch.queue == retry.batch.queue && !lacks_delivery {
+        return Ok(None);
+    }
+    let mut payment = retry.clone();
+    payment.batch.queue = accepted.batch.queue;
+    if lacks_delivery {
+        let request = find_request(records, sequence)?.context("the file to deliver is missing")?;
+        payment.delivery = Some(Delivery::File(request.body[..].into()));
+    }
+    Ok(Some(payment))
 }
 
 /// Whether the gateway must order another payment before its payment `sequence`, of which `attempt` is a

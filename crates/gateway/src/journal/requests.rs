@@ -45,7 +45,7 @@ impl PaymentRequest {
 
 impl Journal {
     pub(crate) async fn find_request(&self, sequence: u64) -> Result<Option<PaymentRequest>, Error> {
-        self.database.run_operation(move |records| records.find_value(&build_request_key(sequence))).await
+        self.database.run_operation(move |records| find_request(records, sequence)).await
     }
 
     /// Reads every stored request, so that damage shows at the start, as it does for the payments themselves.
@@ -69,6 +69,10 @@ impl Journal {
         }
         Ok(())
     }
+}
+
+pub(super) fn find_request(records: Records, sequence: u64) -> Result<Option<PaymentRequest>> {
+    records.find_value(&build_request_key(sequence))
 }
 
 /// Replaces the stored request of a pending payment.

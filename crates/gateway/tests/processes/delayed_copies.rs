@@ -71,6 +71,20 @@ fn batch_id_settles_once_across_the_end_of_its_window() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
 }
 
+/// The ledger cannot tell a time that is ahead from a delay, so the test moves all clocks.
+#[apply(register_test!)]
+fn payment_in_flight_gets_no_entry_while_ledger_time_is_ahead() {
+    let mut cluster = Cluster::start_at_noon();
+    let delayed = capture_signed_batch(&cluster, &build_json("in-flight", &[(1, 100)]));
+    cluster.advance_clock(600);
+    assert_stale(&cluster, &delayed);
+    assert_eq!(cluster.get_ledger_size(), 0);
+    // The clocks were right, so the gateway signs the payment again.
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.wait_for_position("in-flight"), 0);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
+}
+
 #[apply(register_test!)]
 fn rejected_payment_never_settles_after_ledger_time_is_reset() {
     let mut cluster = Cluster::start_at_noon();

@@ -408,12 +408,13 @@ fn message_without_an_id_keeps_its_id_while_it_waits_and_after_its_cancellation(
 }
 
 #[apply(register_test!)]
-fn known_issue_a_key_replacement_ends_a_queued_message_without_an_id_for_good() {
+fn queued_message_without_an_id_is_paid_once_after_a_key_replacement() {
     let cluster = start_unfunded();
     let (gateway, message) = (cluster.start_gateway(0), build_single("NONREF", 1, 10));
     wait_until(|| {
         gateway.post_xml("queue=true&format=json&wait_ms=0", &message).to_json()["position"].is_u64()
     });
+    let first_id = list_waiting(&gateway)[0].as_str().unwrap().replace('/', "%2F");
     drop(gateway);
     let (bank, role) = (BankId::from_devnet_index(0), KeyRole::Payment);
     let key_file = KeyFile::generate(bank, role, SignatureScheme::Ed25519);
@@ -422,13 +423,18 @@ fn known_issue_a_key_replacement_ends_a_queued_message_without_an_id_for_good() 
     let key_path = get_key_path(&cluster.devnet.get_node(0).get_key_directory(), role);
     fs::remove_file(&key_path).unwrap();
     key_file.write(&key_path).unwrap();
-    fund_bank(&cluster, 1000);
+    fund_bank(&cluster, 2000);
 
     let gateway = cluster.start_gateway(0);
-    wait_until(|| gateway.post_xml("queue=true", &message).status == 200);
-    let answer = gateway.post_xml("queue=true", &message);
-    assert_eq!(answer.list_codes(), ["DS02"], "the known issue is fixed if the code is ACSC");
-    assert_eq!(gateway.post_xml("", &build_single("named", 1, 10)).list_codes(), ["ACSC"]);
+    assert_eq!(wait_for_codes(&gateway, &first_id).1, "DS02");
+    assert_eq!(get_report(&gateway, &first_id)["transfers"][0]["reason"], "key_replaced");
+    // A 200 would promise that no repetition settles.
+    assert_eq!(gateway.withdraw_payment(&first_id).status, 409);
+    for _ in 0..2 {
+        assert_eq!(gateway.post_xml("queue=true", &message).list_codes(), ["ACSC"]);
+    }
+    assert_eq!(gateway.post_xml("", &build_single("named", 1, 10)).list_codes(), ["AM05"]);
+    assert_eq!(gateway.get_euro_balance(), 1000);
 }
 
 #[apply(register_test!)]

@@ -160,7 +160,7 @@ impl Queues {
         let get_index = |bank| registry.find_member_index(bank).expect("an applied motion names a member");
         match *action {
             MotionAction::ReplaceKey { bank, role: KeyRole::Payment, .. } => {
-                self.mark_transfers(get_index(bank), Outcome::Cancelled, |_| true)
+                self.mark_transfers(get_index(bank), Outcome::KeyReplaced, |_| true)
             }
             MotionAction::Freeze { bank } => {
                 self.mark_transfers(get_index(bank), Outcome::DebtorFrozen, |_| true)

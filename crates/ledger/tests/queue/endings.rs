@@ -61,13 +61,13 @@ fn a_freeze_ends_the_debits_and_a_suspension_also_the_credits() {
 }
 
 #[test]
-fn a_new_payment_key_cancels_in_the_next_epoch_and_another_key_cancels_nothing() {
+fn a_new_payment_key_ends_the_transfers_in_the_next_epoch_and_another_key_ends_none() {
     let mut world = build_world();
     world.commit_motion(build_key_replacement(0, 1, KeyRole::Access));
     assert_eq!(world.commit_block(&[]), []);
     assert_eq!(world.commit_motion(build_key_replacement(0, 2, KeyRole::Payment)), []);
     assert!(world.fixture.ledger.is_resolution_due());
-    assert_eq!(world.commit_block(&[]), build_endings([("a", Cancelled)]));
+    assert_eq!(world.commit_block(&[]), build_endings([("a", KeyReplaced)]));
     assert!(!world.fixture.ledger.is_resolution_due());
 }
 

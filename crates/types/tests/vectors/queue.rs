@@ -27,6 +27,7 @@ fn generate_vectors() -> Value {
         Batch::build_queue_cancellation(chain_id, debtor, date, expires_at_ms, 7),
         Batch::build_cancellation(chain_id, debtor, date, expires_at_ms, cancellation, None)
             .with_cancelled_position(7),
+        Batch { not_after_ms: Some(expires_at_ms - 1), ..leg.clone() },
     ];
     let mut cases = Vec::from_iter(batches.map(|batch| {
         let signed = batch.sign(&consortium.secrets[1].payment_key);
@@ -76,7 +77,10 @@ fn generate_vectors() -> Value {
 
     let batch = Batch { queue: Some(Priority::Normal), ..full }.sign(&consortium.secrets[1].payment_key);
     let result = BatchResult::Executed(vec![Outcome::Queued, Outcome::QueueFull, Outcome::WaitingUetr]);
-    let transfers = vec![QueuedTransfer { outcome: Outcome::Expired, ..plain }, marked_leg];
+    let transfers = vec![
+        QueuedTransfer { outcome: Outcome::Expired, ..plain },
+        QueuedTransfer { outcome: Outcome::KeyReplaced, ..marked_leg },
+    ];
     for body in [EntryBody::Batch { batch, result }, EntryBody::Resolution { transfers }] {
         let entry = Entry { epoch: 0, time_ms: 1, body };
         cases.push(build_case("Entry", &entry, json!({"leaf_hash": entry.compute_leaf_hash()})));
@@ -106,7 +110,7 @@ fn a_read_proves_exactly_the_certified_queue() {
         ..ReadQuery::new(Nonce([7; 16]), Some(BankId::from_devnet_index(3)))
     };
     let vectors = generate_vectors();
-    let queue: Vec<QueuedTransfer> = crate::parse(&vectors["valid"][5]["json"]);
+    let queue: Vec<QueuedTransfer> = crate::parse(&vectors["valid"][6]["json"]);
     let mut proof = ledger.build_read(&query, 0, None);
     proof.verify_answer(&query).unwrap();
     for forged in [None, Some(queue.clone())] {

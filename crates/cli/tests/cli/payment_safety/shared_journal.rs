@@ -3,7 +3,7 @@
 use std::{fs, path::Path, process::Command};
 
 use meridel_keystore::KeyFile;
-use meridel_types::{Date, KeyRole, SignatureScheme};
+use meridel_types::{Date, Entry, KeyRole, Priority, SignatureScheme};
 
 use super::{
     bank::{Bank, Host, SendOptions, Sender, call_gateway, get_report, withdraw_payment},
@@ -363,4 +363,31 @@ fn new_journal_refuses_no_early_file_that_another_time_zone_makes_due() {
     assert_eq!([1, 2].map(submit_dated), [Answer::Pending, Answer::Rejected("DT04".into())]);
     pass_motion(&bank, "withdraw-exclusion");
     assert_eq!(submit_dated(1), Answer::Rejected("DT04".into()));
+}
+
+#[test]
+fn retry_through_submit_keeps_the_queueing_and_the_delivery_that_the_gateway_has_accepted() {
+    for (query, expected_queue, has_message) in [
+        ("queue=true", Some(Priority::Normal), false),
+        ("queue=true&priority=urgent", Some(Priority::Urgent), false),
+        ("deliver=true", None, true),
+    ] {
+        let bank = Bank::create(Path::new(PROGRAM), START_MS);
+        let unfunded = Payment { amount: 1_000_000_000_000, ..Payment::new(0) };
+        let message = Message::new("unfunded", bank.get_date(), Format::Csv, vec![unfunded]);
+        let gateway = bank.start_gateway(0).unwrap();
+        wait_until(|| call_gateway(&format!("{}/healthz", gateway.url), None).unwrap().0 == 200);
+        bank.devnet.stop_all().unwrap();
+        let url = format!("{}/v1/payments?{query}&wait_ms=0", gateway.url);
+        let answer = call_gateway(&url, Some((message.get_content_type(), message.to_text().as_bytes())));
+        assert_eq!(answer.unwrap().0, 202);
+        drop(gateway);
+        bank.start_nodes();
+        let answers = bank.send_message(SUBMIT, "", &message, SendOptions::default());
+        let expected = expected_queue.map_or(Answer::Rejected("AM04".into()), |_| Answer::Pending);
+        assert_eq!(answers, [expected], "{query}");
+        let (entries, _) = bank.read_history();
+        let batch = entries.last().and_then(Entry::as_batch).expect("the retry has an entry");
+        assert_eq!((batch.queue, batch.message.is_some()), (expected_queue, has_message), "{query}");
+    }
 }
