@@ -6,6 +6,7 @@ mod hash_multimap;
 mod interface;
 mod jobs;
 mod message;
+mod nonces;
 mod ordering;
 mod overlay;
 mod peers;
@@ -25,9 +26,8 @@ pub use data_path::{
 pub use interface::*;
 pub use jobs::{ExecutionJob, ExecutionResult, VerificationJob, VerificationResult};
 pub use message::*;
-pub use ordering::chain::BranchIndex;
 pub use peers::fragments::FragmentJoiner;
-pub use persistence::{encoded_entries::EncodedEntries, store::*};
+pub use persistence::{encoded_entries::EncodedEntries, store::*, table::BranchIndex};
 pub use preverifier::Preverifier;
 pub use replica::Replica;
 

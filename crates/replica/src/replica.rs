@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::{BlockRef, Signer};
 use meridel_ledger::Ledger;
-use meridel_types::{BankId, Hash, Nonce, StatementKind, api::Request};
+use meridel_types::{BankId, Hash, StatementKind, api::Request};
 
 use crate::{
     Channel, ExecutionResult, Fallible, FatalError, Message, Now, Output, Progress, Recovered, ReplicaConfig,
@@ -23,21 +23,22 @@ use crate::{
     },
     execution::{Executor, Previews},
     jobs::{JobResult, TableJobResult},
+    nonces::Nonces,
     ordering::{chain::Chain, deferred::Deferred, monitor::Monitor},
     peers::{Peers, health::Health},
-    persistence::log::LogState,
+    persistence::{log::Log, storage::Storage, table_restore::TableRestore},
     queries::{latency::LatencyMeter, reads::Reads, requests::Requests},
     state::{EpochState, ViewState},
     sync::{
-        bulk::Bulk, catch_up::CatchUp, fetcher::Fetcher, page_repair::PageRepair, recovery::Recovery,
-        serving::Serving, state_sync::StateSync,
+        bulk::Bulk, catch_up::CatchUp, entry_transfer::EntryTransfer, page_repair::PageRepair,
+        recovery::Recovery, rejoin::Rejoin, replay::Replay, serving::Serving, state_sync::StateSync,
     },
     timers::{Timer, TimerTable},
     view_change::pacemaker::Pacemaker,
 };
 
 /// The resolution of the timers while anything is outstanding. An idle replica wakes only to ping.
-const TICK_US: u64 = 10_000;
+pub(crate) const TICK_US: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Disposition {
@@ -58,14 +59,15 @@ pub(crate) struct Due {
 /// [`Self::drain_outputs`], and polls again at the deadline that `poll` returns.
 pub struct Replica<S> {
     pub(crate) config: ReplicaConfig,
-    pub(crate) store: S,
+    pub(crate) storage: Storage<S>,
     pub(crate) now: Now,
     pub(crate) chain: Chain,
     pub(crate) executor: Executor,
     pub(crate) previews: Previews,
     pub(crate) epoch: EpochState,
     pub(crate) view: ViewState,
-    pub(crate) log: LogState,
+    pub(crate) log: Log,
+    pub(crate) table_restore: TableRestore,
     pub(crate) recovery: Recovery,
     pub(crate) pacemaker: Pacemaker,
     pub(crate) peers: Peers,
@@ -86,7 +88,9 @@ pub struct Replica<S> {
     pub(crate) deferred: Deferred,
     pub(crate) catch_up: CatchUp,
     pub(crate) state_sync: StateSync,
-    pub(crate) fetcher: Fetcher,
+    pub(crate) entry_transfer: EntryTransfer,
+    pub(crate) replay: Replay,
+    pub(crate) rejoin: Rejoin,
     pub(crate) page_repair: PageRepair,
     pub(crate) health: Health,
     pub(crate) serving: Serving,
@@ -98,8 +102,8 @@ pub struct Replica<S> {
     pub(crate) due: Due,
     pub(crate) counters: BTreeMap<&'static str, u64>,
     pub(crate) outputs: Vec<Output>,
+    pub(crate) nonces: Nonces,
     timers: TimerTable,
-    nonce_count: u64,
     fatal_error: Option<FatalError>,
 }
 
@@ -132,21 +136,25 @@ impl<S: Store> Replica<S> {
             bulk: Bulk::default(),
             path_selector: PathSelector::new(config.bank, config.settings.prefers_lanes()),
             withdrawals: Withdrawals::default(),
+            nonces: Nonces::new(config.random_seed),
             config,
-            store,
+            storage: Storage::new(store, recovered.get_history_size()),
             now,
             chain: Chain::new(ledger, genesis),
             executor: Executor::default(),
             previews: Previews::default(),
             epoch,
-            log: LogState::default(),
+            log: Log::default(),
+            table_restore: TableRestore::default(),
             recovery: Recovery::default(),
             pacemaker: Pacemaker::new(now.monotonic_us),
             peers: Peers::default(),
             deferred: Deferred::default(),
             catch_up: CatchUp::default(),
             state_sync: StateSync::default(),
-            fetcher: Fetcher::default(),
+            entry_transfer: EntryTransfer::default(),
+            replay: Replay::default(),
+            rejoin: Rejoin::default(),
             page_repair: PageRepair::default(),
             health: Health::default(),
             serving: Serving::default(),
@@ -159,7 +167,6 @@ impl<S: Store> Replica<S> {
             counters: BTreeMap::new(),
             outputs: Vec::new(),
             timers: TimerTable::default(),
-            nonce_count: 0,
             fatal_error: None,
         };
         replica.timers.set_deadline(Timer::Tick, Some(0));
@@ -204,8 +211,8 @@ impl<S: Store> Replica<S> {
             let discarded_bytes = std::mem::take(&mut peer.assembler).get_byte_count();
             replica.due.view_review = true;
             if is_connected {
-                peer.sync_backoff = Default::default();
-                replica.fetcher.forget_source(bank);
+                replica.catch_up.reset_backoff(bank);
+                replica.entry_transfer.forget_source(bank);
                 replica.send_ping(bank);
                 replica.request_recovery_answers(&[bank]);
                 replica.send_health_report(vec![bank]);
@@ -268,16 +275,8 @@ impl<S: Store> Replica<S> {
         self.outputs.drain(..)
     }
 
-    pub fn get_store(&self) -> &S {
-        &self.store
-    }
-
-    pub fn get_store_mut(&mut self) -> &mut S {
-        &mut self.store
-    }
-
     pub(crate) fn dispatch_message(&mut self, sender: BankId, message: &Message) -> Fallible<Disposition> {
-        if self.is_ignored_until_replay(message) {
+        if self.log.is_ignored_until_replay(message) {
             return Ok(Disposition::Done);
         }
         // A consensus message counts only in the epoch that it names.
@@ -372,7 +371,7 @@ impl<S: Store> Replica<S> {
     }
 
     fn run_due_work(&mut self) -> Fallible<u64> {
-        if self.is_replay_suspended() {
+        if self.log.is_replay_suspended() {
             return self.advance_suspended_replay();
         }
         self.admit_submissions()?;
@@ -467,7 +466,7 @@ impl<S: Store> Replica<S> {
             view: self.view.number,
             highest_rank: self.epoch.signer.get_highest().get_rank(),
             committed_rank: self.chain.root.get_rank(),
-            ledger_size: self.log.stored_size,
+            ledger_size: self.storage.get_history().get_size(),
         }
     }
 
@@ -492,12 +491,6 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn send_to_voters(&mut self, message: Message) {
         self.send_message(self.epoch.other_voters.clone(), message);
-    }
-
-    pub(crate) fn generate_nonce(&mut self) -> Nonce {
-        self.nonce_count += 1;
-        let hash = Hash::digest_value("meridel/nonce/1", &(self.config.random_seed, self.nonce_count));
-        Nonce(std::array::from_fn(|index| hash.0[index]))
     }
 
     pub(crate) fn count_event(&mut self, name: &'static str) {

@@ -36,7 +36,7 @@ impl<'a, T: TableReader> ItemChecker<'a, T> {
     }
 
     fn check_at(&self, item: &Item, time_ms: u64) -> Fallible<Verdict> {
-        Ok(self.ledger.check_item(item, time_ms, &BranchIndex::from_store(self.table))?)
+        Ok(self.ledger.check_item(item, time_ms, &BranchIndex::from_table(self.table))?)
     }
 
     /// Checks `item` at the time that a new block would have. A batch's signature is not checked.

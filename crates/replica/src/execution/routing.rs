@@ -21,7 +21,7 @@ impl<S: Store> Replica<S> {
         };
         let min_bytes = self.config.settings.min_execution_job_bytes;
         if !is_queued && min_bytes.is_none_or(|min_bytes| job.input.count_bytes() < min_bytes) {
-            let result = job.run(&self.store);
+            let result = job.run(self.storage.get_table());
             return self.finish_execution(result);
         }
         self.count_event("execution_jobs");
@@ -59,7 +59,7 @@ impl<S: Store> Replica<S> {
 
     /// Leaves the freeing of `value`, which holds `byte_count` bytes of batches, to a driver that has threads.
     pub(crate) fn release_memory(&mut self, byte_count: usize, value: impl Send + Sync + 'static) {
-        let min_bytes = self.config.settings.min_execution_job_bytes.filter(|_| !self.log.is_replaying);
+        let min_bytes = self.config.settings.min_execution_job_bytes.filter(|_| !self.log.is_replaying());
         if min_bytes.is_some_and(|min_bytes| byte_count as u64 >= min_bytes.max(1)) {
             self.outputs.push(Output::Release(Arc::new(value)));
         }

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::{BlockRef, VerifiedJustification};
-use meridel_ledger::{BatchIndex, BatchRecords, ExecutedBlock, Ledger, Workers};
-use meridel_types::{BankId, BatchKey, BatchRecord, Certificate, Hash, Header, SignedBatch, Uetr, Verified};
+use meridel_ledger::{ExecutedBlock, Ledger};
+use meridel_types::{Certificate, Hash, Header, SignedBatch, Verified};
 
-use crate::{LaneId, LaneRange, Proposal, StoreError, TableReader, data_path::carrier::SkipCause};
+use crate::{BranchIndex, LaneId, LaneRange, Proposal, TableReader, data_path::carrier::SkipCause};
 
 /// The limits of one branch. An empty first block of a view always fits, so a view can always commit.
 pub(crate) const MAX_VIEW_DEPTH: usize = 64;
@@ -141,8 +141,8 @@ impl Chain {
         self.get_blocks().map(Block::count_held_bytes).sum()
     }
 
-    pub fn build_index<'a, S: TableReader>(&'a self, tip: BlockKey, store: &'a S) -> BranchIndex<'a, S> {
-        BranchIndex::new(self.get_branch(tip).map(|block| &*block.executed.records).collect(), store)
+    pub fn build_index<'a, S: TableReader>(&'a self, tip: BlockKey, table: &'a S) -> BranchIndex<'a, S> {
+        BranchIndex::new(self.get_branch(tip).map(|block| &*block.executed.records).collect(), table)
     }
 
     /// Inserts a child of a held block. If the tree is too large, only its branch and those of
@@ -195,59 +195,5 @@ impl Chain {
         }
         branch.reverse();
         branch
-    }
-}
-
-/// The duplicate table as of the tip of a branch.
-pub struct BranchIndex<'a, S> {
-    branch: Vec<&'a BatchRecords>,
-    store: &'a S,
-}
-
-impl<'a, S> BranchIndex<'a, S> {
-    /// `branch` has the records of the uncommitted blocks, children first.
-    pub fn new(branch: Vec<&'a BatchRecords>, store: &'a S) -> Self {
-        Self { branch, store }
-    }
-
-    pub fn from_store(store: &'a S) -> Self {
-        Self::new(Vec::new(), store)
-    }
-}
-
-impl<S: TableReader> BatchIndex for BranchIndex<'_, S> {
-    type Error = StoreError;
-
-    fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
-        match self.branch.iter().find_map(|records| records.get(key)) {
-            Some(record) => Ok(Some(*record)),
-            None => self.store.find_batch_record(key),
-        }
-    }
-
-    fn find_settled_uetrs(
-        &self,
-        debtor: BankId,
-        uetrs: &[Uetr],
-        time_ms: u64,
-    ) -> Result<Vec<bool>, StoreError> {
-        let mut are_settled = self.store.find_settled_uetrs(debtor, uetrs, time_ms)?;
-        for records in &self.branch {
-            records.mark_settled_uetrs(debtor, uetrs, time_ms, &mut are_settled);
-        }
-        Ok(are_settled)
-    }
-
-    fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
-        let mut are_absent = self.store.screen_batches(batches);
-        let layers = &self.branch;
-        self.get_workers().process_chunks(&mut are_absent, |start, are_absent| {
-            BatchRecords::screen_layers(layers, &batches[start..], are_absent)
-        });
-        are_absent
-    }
-
-    fn get_workers(&self) -> &dyn Workers {
-        self.store.get_workers()
     }
 }

@@ -10,7 +10,7 @@ use meridel_types::{
 
 use crate::{
     Fallible, FatalError, MarkedBlock, Message, Output, Replica, Store, ordering::chain::Chain,
-    persistence::log::Record, state::EpochState,
+    persistence::records::Record, state::EpochState,
 };
 
 impl<S: Store> Replica<S> {
@@ -29,13 +29,13 @@ impl<S: Store> Replica<S> {
             self.release_committed_block(block);
             self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
             self.count_event("committed_blocks");
-            if !self.log.is_replaying && !self.is_recovering() {
+            if !self.log.is_replaying() && !self.is_recovering() {
                 self.count_event("live_blocks");
                 self.add_to_counter("live_entries", entry_count);
             }
         }
         self.resolve_skipped_batches(&blocks)?;
-        if !self.log.is_replaying {
+        if !self.log.is_replaying() {
             self.feed_observer(&certificate.header, Message::Certificate(certificate.to_arc()));
         }
         let marked_blocks: Vec<_> = blocks.iter().map(MarkedBlock::from).collect();
@@ -50,8 +50,8 @@ impl<S: Store> Replica<S> {
         if entries.is_empty() {
             return Ok(());
         }
-        self.store.append_entries(entries)?;
-        self.record_appended_entries(entries);
+        let first_position = self.storage.get_history_mut().append_entries(entries)?;
+        self.record_appended_entries(first_position, entries);
         Ok(())
     }
 
@@ -59,17 +59,18 @@ impl<S: Store> Replica<S> {
     pub(crate) fn append_executed_entries(&mut self, executed: &mut ExecutedBlock) -> Fallible {
         if !executed.entries.is_empty() {
             let entries = Arc::new(std::mem::take(&mut executed.entries));
-            self.store.append_shared_entries(&entries, &executed.tree_nodes)?;
-            self.record_appended_entries(&entries);
+            let first_position =
+                self.storage.get_history_mut().append_shared_entries(&entries, &executed.tree_nodes)?;
+            self.record_appended_entries(first_position, &entries);
             self.release_memory(entries.iter().map(|executed| executed.encoded.len()).sum(), entries);
         }
         Ok(())
     }
 
-    fn record_appended_entries(&mut self, entries: &[ExecutedEntry]) {
+    fn record_appended_entries(&mut self, first_position: u64, entries: &[ExecutedEntry]) {
         preload_batches(entries.iter().filter_map(|executed| executed.entry.as_batch()));
         self.release_committed_batches(entries);
-        for (position, ExecutedEntry { entry, .. }) in std::iter::zip(self.log.stored_size.., entries) {
+        for (position, ExecutedEntry { entry, .. }) in std::iter::zip(first_position.., entries) {
             let key = match &entry.body {
                 EntryBody::Batch { batch, .. } => {
                     self.peers.committed_bytes += batch.get_encoded_length() as u64;
@@ -92,14 +93,13 @@ impl<S: Store> Replica<S> {
             };
             self.requests.complete_waiters(&key, position, Some(entry));
         }
-        self.log.stored_size += entries.len() as u64;
         self.pacemaker.record_entries(self.now.monotonic_us);
         self.add_to_counter("committed_entries", entries.len() as u64);
     }
 
     fn report_decision(&self, position: u64, decision: &Decision) {
         // A halt in the history may have ended long ago.
-        if self.log.is_replaying || self.is_recovering() || self.chain.is_detached() {
+        if self.log.is_replaying() || self.is_recovering() || self.chain.is_detached() {
             return;
         }
         match decision {
@@ -146,8 +146,10 @@ impl<S: Store> Replica<S> {
             genesis,
             &self.config.voting_keys,
         );
-        self.recovery.closing_member_proof = Some(self.build_member_proof(certificate));
-        self.store.append_epoch_link(&EpochLink { certificate: certificate.to_arc(), delta })?;
+        self.recovery.record_closing_state(&self.chain.ledger, certificate);
+        self.storage
+            .get_history_mut()
+            .append_epoch_link(&EpochLink { certificate: certificate.to_arc(), delta })?;
         self.drop_batches_of_replaced_keys(&ledger);
         self.continuity.record_boundary(&self.epoch.members, &self.chain.ledger, &ledger);
         self.epoch = EpochState::new(&ledger, signer.ok_or_else(build_error)?, self.config.bank);
@@ -161,7 +163,7 @@ impl<S: Store> Replica<S> {
         (self.view.block_budget, self.view.follows_timely_view) = (block_budget, true);
         self.admission.request_governance_check();
         self.count_event("epoch_changes");
-        if !self.log.is_replaying {
+        if !self.log.is_replaying() {
             self.announce_epoch();
             self.restart_recovery();
         }

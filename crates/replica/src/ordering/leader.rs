@@ -184,7 +184,7 @@ impl<S: Store> Replica<S> {
         max_bytes: usize,
         items: &mut Vec<Item>,
     ) -> Fallible {
-        let index = self.chain.build_index(parent_key, &self.store);
+        let index = self.chain.build_index(parent_key, self.storage.get_table());
         let Some((_, ledger)) = self.chain.find_state(parent_key) else { return Ok(()) };
         let (mut classes, mut byte_count) = (SizeClass::ALL, 0);
         classes.rotate_left(self.view.last_proposal.map_or(0, |((height, _), _)| height as usize % 2));

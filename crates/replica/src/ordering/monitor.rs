@@ -11,7 +11,7 @@ use meridel_types::{
 
 use crate::{
     Fallible, Message, Replica, RequestId, Store, SyncId, Work, data_path::inline_work::Duty,
-    peers::rate_limit::RateLimit, persistence::log::Record,
+    peers::rate_limit::RateLimit, persistence::records::Record,
 };
 
 const SOURCE_INTERVAL_US: u64 = 20_000;
@@ -179,7 +179,7 @@ impl<S: Store> Replica<S> {
                 if let Some(record) = self.monitor.undecided.get(earlier_count).map(UndecidedProof::to_record)
                 {
                     self.append_record(&record)?;
-                    self.log.is_sync_needed = true;
+                    self.log.require_sync();
                 }
             }
         }
@@ -271,7 +271,7 @@ impl<S: Store> Replica<S> {
             Some(id) if outcome.is_ok() => {
                 self.monitor.unsynced_answers.retain(|(_, other_id, _)| self.requests.is_open(*other_id));
                 self.monitor.unsynced_answers.push((None, id, record.clone()));
-                self.log.is_sync_needed = true;
+                self.log.require_sync();
             }
             Some(id) => self.respond(id, Response::Flag(Box::new(record.clone()))),
             None => {}

@@ -91,7 +91,7 @@ impl<S: Store> Replica<S> {
                 && !branch.contains(&block.reference)
         };
         if let Some(block) =
-            self.chain.get_blocks().filter(may_conflict).last().filter(|_| !self.log.is_replaying)
+            self.chain.get_blocks().filter(may_conflict).last().filter(|_| !self.log.is_replaying())
         {
             let signed = self.build_leader_statement(&block.proposal);
             self.send_to_voters(Message::LeaderStatement(Box::new(signed)));
@@ -188,7 +188,7 @@ impl<S: Store> Replica<S> {
         if !self.admit_proposal(sender, proposal) {
             return Ok(());
         }
-        let executed = execute_block(&self.chain, &self.store, proposal)?;
+        let executed = execute_block(&self.chain, self.storage.get_table(), proposal)?;
         self.finish_proposal(sender, proposal, justification, executed)
     }
 
@@ -292,7 +292,7 @@ impl<S: Store> Replica<S> {
             }
             None => Arc::clone(proposal),
         };
-        if self.lanes.is_active() && !self.log.is_replaying {
+        if self.lanes.is_active() && !self.log.is_replaying() {
             let justification = justification.as_ref().map(Justification::from);
             let copy = justification.map_or_else(
                 || Arc::clone(&stripped),
@@ -313,7 +313,7 @@ impl<S: Store> Replica<S> {
             justification,
             executed,
             received_us: self.pulls.remove_block(key).unwrap_or(self.now.monotonic_us),
-            is_logged: self.log.is_replaying,
+            is_logged: self.log.is_replaying(),
         };
         let signer = &self.epoch.signer;
         let protected =

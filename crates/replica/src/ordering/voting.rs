@@ -11,7 +11,7 @@ use meridel_types::{
 use crate::{
     Channel, Fallible, Message, Progress, Replica, Store, Vote,
     ordering::chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
-    persistence::log::Record,
+    persistence::records::Record,
     queries::latency::BlockEvent,
     replica::Disposition,
 };
@@ -293,7 +293,7 @@ impl<S: Store> Replica<S> {
         if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {
             self.view.commit_queue.push_back(certificate);
             // The sync overlaps with whatever else has arrived, such as the next block.
-            self.log.is_sync_needed = true;
+            self.log.require_sync();
             self.flush_log()?;
         }
         Ok(())

@@ -89,7 +89,7 @@ impl<S: Store> Replica<S> {
         let is_lagging = get_commit_point(&self.get_progress()) < self.health.baselines[0].claimed;
         match self.get_phase() {
             // Such a node signs no timeout, so it cannot help to replace a leader.
-            _ if self.recovery.data_loss_id.is_some() => MemberState::DataLoss,
+            _ if self.recovery.get_data_loss_id().is_some() => MemberState::DataLoss,
             _ if self.epoch.signer.is_key_unavailable() => MemberState::HsmUnavailable,
             _ if self.find_observer_key().flatten().is_some_and(|key| !key.is_available()) => {
                 MemberState::HsmUnavailable
@@ -247,15 +247,12 @@ impl<S: Store> Replica<S> {
     }
 
     fn has_full_history(&self) -> bool {
-        let has_lost_data = self.recovery.data_loss_id.is_some() || self.recovery.is_loss_accepted;
+        let has_lost_data = self.recovery.has_lost_data();
         !self.is_recovering() && find_copy_defect(has_lost_data, self.count_history_defects()).is_none()
     }
 
     pub(crate) fn count_history_defects(&self) -> u64 {
-        self.store.count_gap_entries()
-            + self.store.count_damaged_pages()
-            + u64::from(self.store.has_unreadable_pages())
-            + self.chain.root.get_ledger().size.saturating_sub(self.log.stored_size)
+        self.storage.get_history().count_defects(self.chain.root.get_ledger().size)
     }
 
     pub(crate) fn count_full_copies(&self) -> u16 {
@@ -272,7 +269,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn review_health(&mut self) {
         let (now_us, own) = (self.now.monotonic_us, get_commit_point(&self.get_progress()));
         record_change(&mut self.health.last_commit, own, now_us);
-        record_change(&mut self.health.last_entry, self.log.stored_size, now_us);
+        record_change(&mut self.health.last_entry, self.storage.get_history().get_size(), now_us);
         if now_us >= self.health.next_baseline_us {
             let mut claims: Vec<_> =
                 self.get_connected_voters().map(|peer| get_commit_point(&peer.progress)).collect();
@@ -285,8 +282,10 @@ impl<S: Store> Replica<S> {
         // A backup sees only synced records, and an idle observer would never sync those that end its catch-up.
         let is_catching_up = self.chain.is_detached() || self.is_recovering();
         let was_catching_up = std::mem::replace(&mut self.health.was_catching_up, is_catching_up);
-        self.log.is_sync_needed |= was_catching_up && !is_catching_up;
-        let disk_wait_us = self.log.compute_sync_wait_us(now_us).max(self.store.measure_log_write_us());
+        if was_catching_up && !is_catching_up {
+            self.log.require_sync();
+        }
+        let disk_wait_us = self.log.measure_disk_wait_us(&self.storage, now_us);
         let is_stalled = disk_wait_us >= SYNC_TIMEOUT_US;
         if std::mem::replace(&mut self.health.is_disk_stalled, is_stalled) != is_stalled {
             self.count_event(if is_stalled { DISK_STALL_COUNTER } else { ENDED_DISK_STALL_COUNTER });

@@ -100,7 +100,7 @@ impl<S: Store> Replica<S> {
 
     fn read_message(&mut self, sender: BankId, message: Message) -> Fallible {
         let sync_bytes = matches!(message, Message::SyncResponse(_) | Message::EntryResponse(_)).then(|| {
-            (message.compute_encoded_length(), self.get_progress(), self.fetcher.get_target().is_some())
+            (message.compute_encoded_length(), self.get_progress(), self.entry_transfer.is_active())
         });
         if self.dispatch_message(sender, &message)? == Disposition::Deferred {
             self.deferred.push_message(sender, DeferredMessage::new(message, self.now.monotonic_us));

@@ -49,8 +49,6 @@ pub(crate) struct Peer {
     pub banned_until_us: u64,
     /// The peer has said that it is starting and far behind, so it cannot follow a view or lead.
     pub restoring_until_us: u64,
-    pub sync_request_id: Option<u64>,
-    pub sync_backoff: Backoff,
     /// The lowest bank at the peer's site, by its own account.
     pub site: Option<BankId>,
     /// By `Channel`.
@@ -128,7 +126,7 @@ impl Peers {
 impl<S: Store> Replica<S> {
     pub(crate) fn send_ping(&mut self, bank: BankId) {
         let now_us = self.now.monotonic_us;
-        if !self.is_replay_suspended()
+        if !self.log.is_replay_suspended()
             && let Some(peer) = self.peers.by_bank.get_mut(&bank)
         {
             peer.silent_since_us.get_or_insert(now_us);
@@ -194,7 +192,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn handle_ping(&mut self, sender: BankId, id: u64) {
-        if self.is_replay_suspended() {
+        if self.log.is_replay_suspended() {
             return;
         }
         self.send_to(sender, Message::Pong { id, progress: self.get_progress() });

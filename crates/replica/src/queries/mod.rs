@@ -1,6 +1,8 @@
 //! The responses to client requests: receipts, reads and the status.
 
+mod history;
 pub(crate) mod latency;
 pub(crate) mod reads;
 pub(crate) mod requests;
-pub(crate) mod status;
+mod routing;
+mod status;

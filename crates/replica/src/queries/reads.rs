@@ -3,17 +3,10 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
+use meridel_ledger::Ledger;
+use meridel_types::{Certificate, Hash, LeafPath, Nonce, ReadProof, ReadQuery, Verified, merkle};
 
-use meridel_types::{
-    Certificate, ErrorCode, Hash, LeafPath, ReadProof, ReadQuery, Verified, api::Response, merkle,
-};
-
-use crate::{
-    MarkedBlock, Replica, RequestId, Store, Work,
-    data_path::{inline_work::Duty, outbox::build_overload_error},
-    message::compute_marker_key,
-    ordering::chain::Block,
-};
+use crate::{MarkedBlock, RequestId, ordering::chain::Block};
 
 const MAX_WAITING_READ_COUNT: usize = 100_000;
 pub(crate) const MAX_AWAITED_MARKER_COUNT: usize = 16;
@@ -50,7 +43,40 @@ impl MarkedBlock {
     }
 }
 
+/// Returns the last of `blocks` that the hash chain from the block `root_hash` vouches for, with their markers.
+pub(super) fn select_authentic_blocks(blocks: &[MarkedBlock], root_hash: Hash) -> &[MarkedBlock] {
+    let mut expected_hash = root_hash;
+    let is_authentic = |block: &&MarkedBlock| {
+        let header = &block.header;
+        header.compute_hash() == std::mem::replace(&mut expected_hash, header.parent_hash)
+            && block.read_markers.len() == header.read_count as usize
+            && block.build_read_tree().compute_root() == header.read_root
+    };
+    &blocks[blocks.len() - blocks.iter().rev().take_while(is_authentic).count()..]
+}
+
 impl Reads {
+    /// Returns false if too many reads wait.
+    pub(super) fn add_read(&mut self, id: RequestId, query: ReadQuery) -> bool {
+        let has_room = self.waiting_count + self.unmarked.len() < MAX_WAITING_READ_COUNT;
+        if has_room {
+            self.unmarked.push((id, query));
+        }
+        has_room
+    }
+
+    /// Returns the marker for all unmarked reads, which the caller must have ordered. `own_nonce` makes it unique
+    /// even if a client repeats a nonce.
+    pub(super) fn mark_reads(&mut self, own_nonce: Nonce, now_us: u64) -> Hash {
+        let reads = std::mem::take(&mut self.unmarked);
+        let nonces = reads.iter().map(|(_, query)| query.nonce).chain([own_nonce]);
+        let tree: merkle::Tree = nonces.map(|nonce| merkle::hash_leaf(&nonce.0)).collect();
+        let marker = tree.compute_root();
+        self.waiting_count += reads.len();
+        self.by_marker.insert(marker, MarkedReads { start_us: now_us, tree, reads });
+        marker
+    }
+
     pub fn has_unmarked_reads(&self) -> bool {
         !self.unmarked.is_empty()
     }
@@ -80,78 +106,30 @@ impl Reads {
             |block: &&MarkedBlock| !markers.iter().any(|marker| block.read_markers.contains(marker));
         self.kept_blocks.iter().skip_while(is_unmarked).cloned().collect()
     }
-}
 
-impl<S: Store> Replica<S> {
-    pub(crate) fn start_read(&mut self, id: RequestId, query: ReadQuery) {
-        if let Some(bank) = query.bank.filter(|bank| self.chain.ledger.find_member(*bank).is_none()) {
-            self.respond(id, Response::Error(ErrorCode::NotFound.with(format!("{bank} is not a member"))));
-        } else if self.reads.waiting_count + self.reads.unmarked.len() >= MAX_WAITING_READ_COUNT {
-            self.count_event("overload_refusals");
-            self.respond(id, Response::Error(build_overload_error()));
-        } else {
-            self.reads.unmarked.push((id, query));
-        }
-    }
-
-    pub(crate) fn submit_read_marker(&mut self) {
-        if self.reads.unmarked.is_empty()
-            || !self.inline_work.can_take_marker(self.config.bank, Duty::Own, self.now.monotonic_us)
-        {
-            return;
-        }
-        let reads = std::mem::take(&mut self.reads.unmarked);
-        // The node's own nonce makes the marker unique even if a client repeats one.
-        let nonces = reads.iter().map(|(_, query)| query.nonce).chain([self.generate_nonce()]);
-        let tree: merkle::Tree = nonces.map(|nonce| merkle::hash_leaf(&nonce.0)).collect();
-        let marker = tree.compute_root();
-        self.inline_work.insert_work(
-            Work::ReadMarker(marker),
-            self.config.bank,
-            Duty::Own,
-            self.now.monotonic_us,
-        );
-        self.reads.waiting_count += reads.len();
-        self.reads.by_marker.insert(marker, MarkedReads { start_us: self.now.monotonic_us, tree, reads });
-    }
-
-    /// Answers the reads whose markers were in blocks that catch-up has skipped. Only the hash chain
-    /// from the root vouches for `blocks`.
-    pub(crate) fn handle_marked_blocks(&mut self, blocks: &[MarkedBlock]) {
-        let Some(certificate) = self.chain.commit.clone().filter(|_| !self.chain.is_detached()) else {
-            return;
-        };
-        let mut expected_hash = self.chain.root.get_hash();
-        let is_authentic = |block: &&MarkedBlock| {
-            let header = &block.header;
-            header.compute_hash() == std::mem::replace(&mut expected_hash, header.parent_hash)
-                && block.read_markers.len() == header.read_count as usize
-                && block.build_read_tree().compute_root() == header.read_root
-        };
-        let blocks = &blocks[blocks.len() - blocks.iter().rev().take_while(is_authentic).count()..];
-        for marker in blocks.iter().flat_map(|block| &block.read_markers) {
-            self.inline_work.remove_key(&compute_marker_key(marker));
-            self.count_event("synced_read_markers");
-        }
-        self.answer_reads(blocks, &certificate);
-    }
-
-    /// `blocks` are committed. The last is the certified one, and `chain.ledger` its state.
-    pub(crate) fn answer_reads(&mut self, blocks: &[MarkedBlock], certificate: &Verified<Certificate>) {
+    /// Removes the reads whose markers are in the committed `blocks`, and returns a proof for each that `is_open`.
+    /// The last block is that of `certificate`, and `ledger` its state.
+    pub(super) fn prove_reads(
+        &mut self,
+        blocks: &[MarkedBlock],
+        certificate: &Verified<Certificate>,
+        ledger: &Ledger,
+        is_open: impl Fn(RequestId) -> bool,
+    ) -> Vec<(RequestId, Box<ReadProof>)> {
+        let mut proofs = Vec::new();
         for (block_index, block) in blocks.iter().enumerate() {
             let mut read_tree = None;
             for (marker_index, marker) in block.read_markers.iter().enumerate() {
-                let Some(MarkedReads { tree, reads, .. }) = self.reads.by_marker.remove(marker) else {
+                let Some(MarkedReads { tree, reads, .. }) = self.by_marker.remove(marker) else {
                     continue;
                 };
-                self.reads.waiting_count -= reads.len();
+                self.waiting_count -= reads.len();
                 let marker_path =
                     LeafPath::build(read_tree.get_or_insert_with(|| block.build_read_tree()), marker_index);
                 for (nonce_index, (id, query)) in reads.into_iter().enumerate() {
-                    if !self.requests.is_open(id) {
+                    if !is_open(id) {
                         continue;
                     }
-                    let ledger = &self.chain.ledger;
                     let proof = ReadProof {
                         nonce_path: LeafPath::build(&tree, nonce_index),
                         nonce_count: tree.get_size() as u32,
@@ -169,9 +147,10 @@ impl<S: Store> Replica<S> {
                             .filter(|_| query.include_queue)
                             .map(|bank| ledger.list_waiting_transfers(bank)),
                     };
-                    self.respond(id, Response::Read(Box::new(proof)));
+                    proofs.push((id, Box::new(proof)));
                 }
             }
         }
+        proofs
     }
 }

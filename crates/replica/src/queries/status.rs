@@ -1,11 +1,11 @@
 //! The node's own, unverified account of itself.
 
 use meridel_types::{
-    Item, MemberStatus, Rank, VotingKey,
+    Item, MemberStatus, Rank,
     api::{LocalStatus, NodePhase, NodeStatus, PeerStatus, STARTED_SYNC_COUNTER, SYNC_COUNTER},
 };
 
-use crate::{Now, Replica, Store};
+use crate::{DuplicateTable, Now, Replica, Store};
 
 const MAX_LISTED_MOTION_COUNT: usize = 100;
 
@@ -30,15 +30,6 @@ impl<S: Store> Replica<S> {
         Some((self.epoch.membership.get_epoch(), Rank { view: self.view.number, height }))
     }
 
-    pub(crate) fn list_available_voting_keys(&self) -> Vec<VotingKey> {
-        self.config
-            .voting_keys
-            .iter()
-            .filter(|key| key.is_available())
-            .map(|key| key.get_public_key())
-            .collect()
-    }
-
     pub fn get_status(&self, now: Now) -> NodeStatus {
         let (membership, ledger) = (&self.epoch.membership, &self.chain.ledger);
         let peers = self.peers.by_bank.iter().map(|(&bank, peer)| PeerStatus {
@@ -55,8 +46,8 @@ impl<S: Store> Replica<S> {
             .iter()
             .filter(|record| matches!(record.status, MemberStatus::Excluded { .. }));
         let uncommitted_items = self.chain.get_blocks().flat_map(|block| &block.proposal.payload.items);
-        let started_sync_count = self.counters.get(SYNC_COUNTER).unwrap_or(&0)
-            + u64::from(self.log.compute_sync_wait_us(u64::MAX) > 0);
+        let started_sync_count =
+            self.counters.get(SYNC_COUNTER).unwrap_or(&0) + u64::from(self.log.has_pending_sync());
         let counters = self.counters.iter().chain([(&STARTED_SYNC_COUNTER, &started_sync_count)]);
         NodeStatus {
             chain_id: membership.get_chain_id(),
@@ -64,7 +55,7 @@ impl<S: Store> Replica<S> {
             is_voter: membership.find_index(self.config.bank).is_some(),
             phase: self.get_phase(),
             state: self.get_own_state(),
-            data_loss_id: self.recovery.data_loss_id,
+            data_loss_id: self.recovery.get_data_loss_id(),
             epoch: membership.get_epoch(),
             view: self.view.number,
             leader: self.view.leader,
@@ -96,7 +87,7 @@ impl<S: Store> Replica<S> {
             local: LocalStatus {
                 clock_offsets_ms: self.list_clock_offsets_ms(),
                 latencies: self.latency.get_histograms().clone(),
-                filter_bytes: self.store.get_filter_bytes(),
+                filter_bytes: self.storage.get_table().get_filter_bytes(),
                 read_marker_count: self.inline_work.count_markers() as u64,
                 waiting_counts: ledger.list_waiting_counts(),
                 restricted_members: ledger.list_restricted_members(),

@@ -3,6 +3,8 @@
 //! The ledger grows during a replay, so the node keeps moving its root to newer commits. Once the rest is short, it
 //! takes lane data again, and then keeps its root: the blocks above that root are rebuilt from the lanes.
 
+use super::fetcher::MAX_ENTRIES_PER_REQUEST;
+
 /// The rest of a replay is short if it takes at most this long, and `NEAR_ROUND_TRIP_COUNT` round trips.
 /// The lanes must hold the traffic of that time.
 const NEAR_MARGIN_US: u64 = 60_000;
@@ -32,8 +34,31 @@ pub(crate) struct Rejoin {
 }
 
 impl Rejoin {
+    /// Runs when the root has moved `missing_count` entries beyond the ledger. Returns true if the voters must be pinged:
+    /// only one that has claimed the new root is asked, and it sends votes only to a node that is near.
+    pub fn handle_root(
+        &mut self,
+        was_detached: bool,
+        missing_count: u64,
+        round_trip_us: u64,
+        now_us: u64,
+    ) -> bool {
+        if !was_detached {
+            self.start_replay(missing_count, round_trip_us, now_us);
+            return missing_count > MAX_ENTRIES_PER_REQUEST;
+        }
+        let was_near = self.is_near();
+        self.record_root(missing_count, round_trip_us, now_us);
+        self.is_near() && !was_near
+    }
+
+    /// Under heavy load even a recent ledger can lack seconds of replay.
+    pub fn is_replay_ending(&self, missing_count: u64) -> bool {
+        missing_count <= MAX_ENTRIES_PER_REQUEST || self.is_near()
+    }
+
     /// Runs when the chain becomes detached, with `missing_count` entries to replay.
-    pub fn start_replay(&mut self, missing_count: u64, round_trip_us: u64, now_us: u64) {
+    fn start_replay(&mut self, missing_count: u64, round_trip_us: u64, now_us: u64) {
         if now_us >= self.progress_us + MAX_RATE_AGE_US {
             *self = Self::default();
         }
@@ -51,7 +76,7 @@ impl Rejoin {
     }
 
     /// Runs when the root has moved, and leaves `missing_count` entries to replay.
-    pub fn record_root(&mut self, missing_count: u64, round_trip_us: u64, now_us: u64) {
+    fn record_root(&mut self, missing_count: u64, round_trip_us: u64, now_us: u64) {
         let is_stagnant = missing_count >= self.least_missing_count;
         self.stagnant_count = MAX_STAGNANT_COUNT.min(self.stagnant_count + u64::from(is_stagnant));
         self.least_missing_count = self.least_missing_count.min(missing_count);

@@ -14,7 +14,7 @@ use crate::{
     data_path::inline_work::InlineWork,
     ordering::chain::get_block_key,
     peers::Peers,
-    persistence::log::Record,
+    persistence::records::Record,
     state::{EpochState, ViewState},
 };
 
@@ -261,7 +261,7 @@ impl<S: Store> Replica<S> {
         {
             self.epoch.signer.begin_timeout(self.view.number);
             self.append_record(&Record::Timeout { view: self.view.number })?;
-            self.log.is_sync_needed = true;
+            self.log.require_sync();
             self.packets.expedite_packets();
             self.schedule_acknowledgments();
             self.count_event("timeouts");

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use meridel_types::{BankId, TimeoutCertificate, Verified};
 
-use crate::{Fallible, Message, Progress, Replica, Store, Timeout, persistence::log::Record};
+use crate::{Fallible, Message, Progress, Replica, Store, Timeout, persistence::records::Record};
 
 impl<S: Store> Replica<S> {
     /// Returns the first of the next leaders that this node does not suspect.

@@ -4,7 +4,7 @@ use meridel_ledger::{Ledger, Unorderable};
 use meridel_types::{BankId, ErrorCode, Item, SignedBatch, api::Response};
 
 use crate::{
-    Fallible, Preverifier, Replica, RequestId, Store, Work,
+    DuplicateTable, Fallible, Preverifier, Replica, RequestId, Store, Work,
     data_path::{
         admission::Queues,
         inline_work::compute_debtor_key,
@@ -17,11 +17,11 @@ use crate::{
 impl<S: Store> Replica<S> {
     /// The result has the payment keys of this epoch.
     pub fn create_preverifier(&self) -> Preverifier {
-        Preverifier::new(self.chain.ledger.clone(), self.store.get_key_hasher())
+        Preverifier::new(self.chain.ledger.clone(), self.storage.get_table().get_key_hasher())
     }
 
     pub(crate) fn check_item(&self, item: &Item) -> Fallible<Verdict> {
-        ItemChecker::new(&self.chain.ledger, &self.store, self.now.unix_ms).check_item(item)
+        ItemChecker::new(&self.chain.ledger, self.storage.get_table(), self.now.unix_ms).check_item(item)
     }
 
     pub(crate) fn submit_item(&mut self, id: RequestId, item: Item) {
@@ -68,7 +68,7 @@ impl<S: Store> Replica<S> {
         }
         if self.admission.has_pending() {
             let context = self.build_data_path_context();
-            let checker = ItemChecker::new(&self.chain.ledger, &self.store, self.now.unix_ms);
+            let checker = ItemChecker::new(&self.chain.ledger, self.storage.get_table(), self.now.unix_ms);
             let Self { outbox, carrier, inline_work, lanes, .. } = self;
             let queues = Queues { outbox, carrier, inline_work, lanes };
             let actions = self.admission.admit_items(queues, &checker, &context)?;

@@ -126,11 +126,11 @@ impl<S: Store> Replica<S> {
                 is_uploading_to_leader: self.bulk.has_queued(self.view.leader),
             },
             is_following: self.is_following(),
-            is_block_under_way: self.pacemaker.is_awaiting_commit() || self.catch_up.is_behind,
+            is_block_under_way: self.pacemaker.is_awaiting_commit() || self.catch_up.is_behind(),
             lacks_cuts: self.chain.get_blocks().last().is_some_and(is_pulled_whole),
             is_own_lane_named: self.chain.get_blocks().any(is_named),
         };
-        let checker = ItemChecker::new(&self.chain.ledger, &self.store, self.now.unix_ms);
+        let checker = ItemChecker::new(&self.chain.ledger, self.storage.get_table(), self.now.unix_ms);
         let peers = KnownPeers::new(&self.epoch, &self.peers, now_us);
         let Self { outbox, lanes, staging, inline_work, .. } = self;
         let work = WaitingWork { outbox, lanes, staging, inline_work };
@@ -146,7 +146,7 @@ impl<S: Store> Replica<S> {
         let sizes = voters.filter(|peer| peer.is_connected).map(|peer| peer.progress.ledger_size);
         let claimed_size =
             select_reached_value(sizes, usize::from(self.epoch.membership.get_fault_bound()) + 1);
-        if self.catch_up.lag.record_sizes(self.chain.ledger.get_size(), claimed_size, now_us) {
+        if self.catch_up.record_sizes(self.chain.ledger.get_size(), claimed_size, now_us) {
             let error = ErrorCode::Unavailable.with("the node is over a second behind the ledger, and the request may still take effect; repeat it through another node");
             self.refuse_waiting_receipts(&error);
             // One missed staged batch causes such a lag, and a withdrawn offer wastes every copy of its batch.
@@ -195,7 +195,7 @@ impl<S: Store> Replica<S> {
     /// Answers, or places again, the own batches that the committed `blocks` have skipped.
     pub(crate) fn resolve_skipped_batches(&mut self, blocks: &[Block]) -> Fallible {
         let (checker, mut actions) =
-            (ItemChecker::new(&self.chain.ledger, &self.store, self.now.unix_ms), Vec::new());
+            (ItemChecker::new(&self.chain.ledger, self.storage.get_table(), self.now.unix_ms), Vec::new());
         for (batch, _, cause) in blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped)
         {
             actions.push(Action::count_event("skipped_batches"));

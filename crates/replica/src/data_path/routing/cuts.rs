@@ -242,7 +242,7 @@ impl<S: Store> Replica<S> {
     /// Runs after a commit. A member without a vote tells its feeders how far it is.
     pub(crate) fn report_to_feeders(&mut self) {
         let (own_bank, height) = (self.config.bank, self.chain.root.get_rank().height);
-        if self.find_voter(own_bank).is_none() && !self.log.is_replaying {
+        if self.find_voter(own_bank).is_none() && !self.log.is_replaying() {
             let earlier = list_banks_with_nodes(&self.epoch.members).take_while(|bank| *bank != own_bank);
             let feeders = self.epoch.feed_reporter.record_commit(height, &self.epoch.membership, earlier);
             if self.has_lanes() {

@@ -4,8 +4,8 @@ use meridel_types::BankId;
 
 use super::KnownPeers;
 use crate::{
-    Acknowledgments, Channel, ChunkRequest, Chunks, LaneData, LaneId, LaneReference, LinkProbe, Message,
-    Output, Replica, SizeClass, Status, Store,
+    Acknowledgments, Channel, ChunkRequest, Chunks, DuplicateTable, LaneData, LaneId, LaneReference,
+    LinkProbe, Message, Output, Replica, SizeClass, Status, Store,
     data_path::{
         lane_capacity::LaneCapacity,
         lanes::{Demand, ForgedChunks, Sources, VerificationResult},
@@ -24,8 +24,7 @@ const SHORT_MESSAGE_BYTES: usize = 48;
 impl<S: Store> Replica<S> {
     /// A node that is far behind would only collect data that it cannot use.
     fn takes_lane_data(&self) -> bool {
-        let is_near =
-            !self.chain.is_detached() || (!self.chain.is_restoring && self.catch_up.rejoin.is_near());
+        let is_near = !self.chain.is_detached() || (!self.chain.is_restoring && self.rejoin.is_near());
         self.lanes.is_active() && is_near && !self.is_recovering()
     }
 
@@ -168,7 +167,7 @@ impl<S: Store> Replica<S> {
     /// Verifies a little lane data at once, and gives more to the driver.
     pub(crate) fn verify_lane_data(&mut self) {
         let mut jobs = self.lanes.take_jobs(&self.chain.ledger);
-        jobs.iter_mut().for_each(|job| job.key_hasher = self.store.get_key_hasher());
+        jobs.iter_mut().for_each(|job| job.key_hasher = self.storage.get_table().get_key_hasher());
         let is_inline = !self.config.settings.is_loaded
             && jobs.iter().map(|job| job.count_bytes()).sum::<usize>() <= MAX_INLINE_JOB_BYTES;
         for job in jobs {

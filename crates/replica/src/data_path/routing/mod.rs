@@ -175,7 +175,7 @@ impl<S: Store> Replica<S> {
             self.packets.repeat_lane_start();
             self.count_event("continued_lanes");
         } else {
-            let seed = Hash::digest_parts(&[&self.generate_nonce().0]);
+            let seed = Hash::digest_parts(&[&self.nonces.generate_nonce().0]);
             self.lanes = Lanes::new(epoch, quorums, own_index, seed);
             (self.cutter, self.carrier) = (Cutter::new(&self.lanes), Carrier::default());
         }

@@ -13,7 +13,7 @@ use crate::{
 impl<S: Store> Replica<S> {
     pub(crate) fn handle_staging_message(&mut self, sender: BankId, message: &StagingMessage) -> Fallible {
         let context = self.build_data_path_context();
-        let checker = ItemChecker::new(&self.chain.ledger, &self.store, self.now.unix_ms);
+        let checker = ItemChecker::new(&self.chain.ledger, self.storage.get_table(), self.now.unix_ms);
         let peers = KnownPeers::new(&self.epoch, &self.peers, self.now.monotonic_us);
         let actions =
             self.staging.handle_message(sender, message, &mut self.bulk, &checker, &peers, &context)?;
@@ -51,7 +51,7 @@ impl<S: Store> Replica<S> {
         let mut actions = self.staging.refuse_expired_responses(&mut self.bulk, now_us);
         if self.staging.find_deadline_us().is_some_and(|deadline_us| now_us >= deadline_us) {
             let context = self.build_data_path_context();
-            let checker = ItemChecker::new(&self.chain.ledger, &self.store, self.now.unix_ms);
+            let checker = ItemChecker::new(&self.chain.ledger, self.storage.get_table(), self.now.unix_ms);
             let peers = KnownPeers::new(&self.epoch, &self.peers, now_us);
             actions.extend(self.staging.review_batches(&self.outbox, &checker, &peers, &context)?);
         }

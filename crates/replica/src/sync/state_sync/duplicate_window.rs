@@ -1,8 +1,8 @@
-//! The entries from which the duplicate table is derived, for state sync and after a reset of ledger time.
+//! The entries from which state sync derives the duplicate table.
 
 use meridel_types::{Error, ErrorCode, LedgerCommitment};
 
-use crate::{CertifiedSnapshot, Fallible, Replica, Store};
+use crate::CertifiedSnapshot;
 
 impl CertifiedSnapshot {
     /// Checks that the duplicate window starts in `window_start`. `self.ledger` must be verified. It
@@ -28,30 +28,5 @@ impl CertifiedSnapshot {
         is_valid.then_some(()).ok_or_else(|| {
             ErrorCode::InvalidProof.with("the snapshot misstates the start of the duplicate window")
         })
-    }
-}
-
-impl<S: Store> Replica<S> {
-    /// Returns the first position of the duplicate window, unless the history's gap hides it. The
-    /// store must have the last entry of the ledger.
-    pub(crate) fn find_window_start(&self) -> Fallible<Option<u64>> {
-        self.search_window_start(|position| Ok(self.read_entry(position)?.time_ms))
-    }
-
-    /// Like [`Self::find_window_start`], with `read_time_ms` as the source of the entries' times.
-    pub(crate) fn search_window_start(
-        &self,
-        mut read_time_ms: impl FnMut(u64) -> Fallible<u64>,
-    ) -> Fallible<Option<u64>> {
-        let (window, gap_end) = (
-            self.chain.ledger.get_duplicate_window(read_time_ms(self.log.stored_size - 1)?),
-            self.store.get_history_gap().map_or(0, |gap| gap.end),
-        );
-        let (mut low, mut high) = (window.start_range.start.max(gap_end), window.start_range.end - 1);
-        while low < high {
-            let middle = low.midpoint(high);
-            if read_time_ms(middle)? < window.start_ms { low = middle + 1 } else { high = middle }
-        }
-        Ok((gap_end == 0 || low > gap_end).then_some(low))
     }
 }

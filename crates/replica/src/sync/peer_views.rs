@@ -1,0 +1,49 @@
+//! What the components of `sync` read of the other members.
+
+use meridel_types::BankId;
+
+use crate::{Progress, data_path::timing::select_reached_value};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PeerView {
+    pub bank: BankId,
+    pub is_connected: bool,
+    /// The peer votes in the newest verified epoch, which state sync may not have entered yet.
+    pub is_voter: bool,
+    pub banned_until_us: u64,
+    /// The peer's own, unverified account.
+    pub progress: Progress,
+    /// Since when the peer has claimed more progress than this node has.
+    pub ahead_since_us: Option<u64>,
+    /// The arrival of the peer's oldest message that depends on something that this node lacks.
+    pub deferred_since_us: Option<u64>,
+    /// A large message of the peer is arriving.
+    pub is_sending: bool,
+    /// The peer has not answered a request for entries.
+    pub has_entry_request: bool,
+}
+
+/// Every member but this node, ordered by bank.
+#[derive(Clone, Debug)]
+pub(super) struct PeerViews(pub Vec<PeerView>);
+
+impl PeerViews {
+    pub fn find_peer(&self, bank: BankId) -> Option<&PeerView> {
+        self.0.binary_search_by_key(&bank, |peer| peer.bank).ok().map(|index| &self.0[index])
+    }
+
+    pub fn list_connected(&self) -> impl Iterator<Item = &PeerView> {
+        self.0.iter().filter(|peer| peer.is_connected)
+    }
+
+    /// Counts the connected voters whose progress satisfies `predicate`.
+    pub fn count_voters(&self, predicate: impl Fn(&Progress) -> bool) -> usize {
+        self.list_connected().filter(|peer| peer.is_voter && predicate(&peer.progress)).count()
+    }
+
+    /// Returns the ledger size that `voter_count` connected voters claim, or 0.
+    pub fn compute_claimed_size(&self, voter_count: usize) -> u64 {
+        let voters = self.list_connected().filter(|peer| peer.is_voter);
+        select_reached_value(voters.map(|peer| peer.progress.ledger_size), voter_count)
+    }
+}
