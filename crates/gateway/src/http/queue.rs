@@ -41,21 +41,14 @@ pub(super) async fn cancel_payment(
         ))
     };
     let Gateway { driver, submitter, .. } = gateway;
-    if let Some(stored) = &stored {
-        // What waits under the id of a withdrawn payment is its correction.
-        if stored.is_withdrawn() {
-            return Ok(None);
-        }
-        // A copy in flight may still be queued, and one that is ordered first becomes the result.
-        if stored.result.is_none()
-            && (stored.payment.batch.can_wait()
-                || !driver.journal.list_waiting_positions(batch_id.into()).await?.is_empty())
-            && let Some(mut tracked) = TrackedPayment::find(gateway, batch_id.into()).await?
-        {
-            let result =
-                timeout(CANCELLATION_TIMEOUT, tracked.progress.wait_for(Progress::is_finished)).await;
-            result.map_err(|_| build_error("it was signed, and no receipt has arrived yet"))?.ok();
-        }
+    // A copy in flight may still be queued, and one that is ordered first becomes the result.
+    if let Some(StoredPayment { payment, result: None, .. }) = &stored
+        && (payment.batch.can_wait()
+            || !driver.journal.list_waiting_positions(batch_id.into()).await?.is_empty())
+        && let Some(mut tracked) = TrackedPayment::find(gateway, batch_id.into()).await?
+    {
+        let result = timeout(CANCELLATION_TIMEOUT, tracked.progress.wait_for(Progress::is_finished)).await;
+        result.map_err(|_| build_error("it was signed, and no receipt has arrived yet"))?.ok();
     }
     // The caller has just scanned the history, or failed to. An outage must not change the answer for other payments.
     let can_wait = stored.as_ref().is_some_and(|stored| {

@@ -185,6 +185,21 @@ fn transaction_id_of_a_later_transfer_of_a_batch_is_free_after_its_cancellation(
 }
 
 #[apply(register_test!)]
+fn delete_cancels_the_waiting_correction_of_a_withdrawn_payment_from_another_client() {
+    let cluster = start_unfunded();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("", &build_dated("corrected", 1, 7, 1)).status, 202);
+    assert_eq!(gateway.confirm_withdrawal("corrected"), 200);
+    let correction = cluster.build_batch("corrected", &[(1, 900)]);
+    cluster.submit_batch(Batch { queue: Some(Priority::Normal), ..correction });
+    assert_eq!(list_waiting(&gateway), json!(["corrected"]));
+    for _ in 0..2 {
+        assert_eq!(gateway.withdraw_payment("corrected").status, 200);
+        assert_eq!(list_waiting(&gateway), json!([]));
+    }
+}
+
+#[apply(register_test!)]
 fn restored_journal_reports_the_resolutions_after_its_backup() {
     let cluster = start_unfunded();
     let gateway = cluster.start_gateway(0);
