@@ -16,6 +16,8 @@ mod queries;
 mod replica;
 mod state;
 mod sync;
+#[cfg(test)]
+mod testing;
 mod timers;
 mod view_change;
 

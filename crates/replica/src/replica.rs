@@ -24,8 +24,12 @@ use crate::{
     execution::{Executor, Previews},
     jobs::{JobResult, TableJobResult},
     nonces::Nonces,
-    ordering::{chain::Chain, deferred::Deferred, monitor::Monitor},
-    peers::{Peers, health::Health},
+    ordering::{
+        chain::Chain,
+        deferred::Deferred,
+        monitor::{Monitor, RaisedFlag},
+    },
+    peers::{Peers, health::Health, inbound::InboundFilter},
     persistence::{log::Log, storage::Storage, table_restore::TableRestore},
     queries::{latency::LatencyMeter, reads::Reads, requests::Requests},
     state::{EpochState, ViewState},
@@ -71,6 +75,7 @@ pub struct Replica<S> {
     pub(crate) recovery: Recovery,
     pub(crate) pacemaker: Pacemaker,
     pub(crate) peers: Peers,
+    pub(crate) inbound: InboundFilter,
     pub(crate) outbox: Outbox,
     pub(crate) carrier: Carrier,
     pub(crate) lanes: Lanes,
@@ -149,6 +154,7 @@ impl<S: Store> Replica<S> {
             recovery: Recovery::default(),
             pacemaker: Pacemaker::new(now.monotonic_us),
             peers: Peers::default(),
+            inbound: InboundFilter::default(),
             deferred: Deferred::default(),
             catch_up: CatchUp::default(),
             state_sync: StateSync::default(),
@@ -188,12 +194,10 @@ impl<S: Store> Replica<S> {
     /// `sender` must be authenticated.
     pub fn handle_message(&mut self, now: Now, sender: BankId, message: Message) {
         self.run_step(now, |replica| {
-            let Some(peer) = replica.peers.by_bank.get_mut(&sender) else { return Ok(()) };
-            if now.monotonic_us < peer.banned_until_us {
+            if !replica.peers.record_message(sender, now.monotonic_us) {
                 return Ok(());
             }
-            peer.silent_since_us = None;
-            if replica.lanes.is_active() && replica.find_voter(sender).is_some() {
+            if replica.lanes.is_active() && replica.epoch.is_voter(sender) {
                 replica.pacemaker.record_message(sender, replica.now.monotonic_us);
             }
             replica.receive_message(sender, message)
@@ -204,11 +208,13 @@ impl<S: Store> Replica<S> {
     pub fn handle_connection(&mut self, now: Now, bank: BankId, is_connected: bool) {
         self.run_step(now, |replica| {
             if is_connected {
-                replica.peers.by_bank.entry(bank).or_default();
+                replica.peers.add_peer(bank);
+                replica.inbound.add_peer(bank);
             }
-            let Some(peer) = replica.peers.by_bank.get_mut(&bank) else { return Ok(()) };
-            (peer.is_connected, peer.silent_since_us) = (is_connected, None);
-            let discarded_bytes = std::mem::take(&mut peer.assembler).get_byte_count();
+            if !replica.peers.record_connection(bank, is_connected) {
+                return Ok(());
+            }
+            let discarded_bytes = replica.inbound.discard_incomplete_message(bank);
             replica.due.view_review = true;
             if is_connected {
                 replica.catch_up.reset_backoff(bank);
@@ -299,23 +305,21 @@ impl<S: Store> Replica<S> {
                 if certificate.kind == StatementKind::Prepare {
                     self.record_return_path(sender, &certificate.header, StatementKind::Commit);
                 }
-                return self.handle_certificate(sender, certificate);
+                return self.relay_certificate(sender, certificate, Vec::new());
             }
             Message::Aggregate(aggregate) => self.handle_aggregate(sender, aggregate)?,
             Message::TimeoutCertificate(timeouts) => self.handle_timeout_certificate(sender, timeouts)?,
-            Message::Complaint { through_view, .. } => self.handle_complaint(sender, *through_view),
-            Message::LeaderReport { view, .. } => self.handle_leader_report(sender, *view),
             Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
-            Message::HandoverRequest { fence, .. } => self.handle_handover_request(sender, *fence),
-            &Message::HandoverGrant { through_view, requester, .. } => {
-                self.handle_handover_grant(sender, requester, through_view)
-            }
+            Message::Complaint { .. }
+            | Message::LeaderReport { .. }
+            | Message::HandoverRequest { .. }
+            | Message::HandoverGrant { .. } => self.handle_view_request(sender, message),
             Message::Forward { work, is_overdue } => {
                 return Ok(self.handle_forward(sender, work, *is_overdue));
             }
             // `receive_message` reassembles fragments.
             Message::Fragment(_) => {}
-            &Message::Site(site) => _ = self.peers.by_bank.entry(sender).and_modify(|peer| peer.site = site),
+            &Message::Site(site) => self.peers.record_site(sender, site),
             Message::Cut(cut) => return self.handle_cut(sender, cut),
             Message::CutPreview(preview) => self.handle_preview(sender, preview),
             Message::Status(status) => self.handle_status(sender, status),
@@ -333,7 +337,7 @@ impl<S: Store> Replica<S> {
             Message::PullRequest(request) => self.handle_pull_request(sender, request),
             Message::PullResponse(response) => self.handle_pull_response(sender, response),
             Message::LeaderStatement(signed) => self.handle_leader_statement(sender, signed),
-            Message::Flag(flag) => self.handle_flag(sender, flag),
+            Message::Flag(flag) => self.raise_flag(RaisedFlag::from_peer(sender, flag)),
             &Message::Ping { id, progress } => {
                 self.record_progress(sender, progress);
                 self.handle_ping(sender, id);
@@ -408,7 +412,10 @@ impl<S: Store> Replica<S> {
         if self.admission.has_pending() || self.lanes.has_unverified_batches() {
             return Ok(self.now.monotonic_us);
         }
-        self.throttle_indebted_peers();
+        for throttle in self.inbound.poll_throttles(self.view.leader, self.now.monotonic_us) {
+            self.outputs.push(throttle);
+            self.count_event("throttled_peers");
+        }
         let is_waiting_to_propose = self.is_leader() && self.lanes.has_unordered_batches();
         if self.pacemaker.is_awaiting_commit()
             || self.has_waiting_work()
@@ -444,7 +451,7 @@ impl<S: Store> Replica<S> {
     }
 
     fn run_timers(&mut self) -> Fallible {
-        let next_ping_us = self.ping_next_peer();
+        let next_ping_us = self.ping_next_peers();
         self.timers.set_deadline(Timer::Tick, Some(next_ping_us));
         self.deferred.drop_expired(self.now.monotonic_us);
         self.review_waiting_work()?;

@@ -1,12 +1,9 @@
 //! Checks waiting items against the committed ledger and its duplicate table.
 
 use meridel_ledger::{Ledger, Unorderable, Wait};
-use meridel_types::{DAY_MS, Date, Item, MAX_MOTION_VALIDITY_MS, SignedBatch};
+use meridel_types::{DAY_MS, Date, Item, MAX_MOTION_VALIDITY_MS, SignedBatch, health::MAX_CLOCK_SKEW_MS};
 
-use crate::{
-    BranchIndex, Fallible, TableReader, data_path::lanes::find_forged_batches,
-    ordering::voting::MAX_CLOCK_SKEW_MS,
-};
+use crate::{BranchIndex, Fallible, TableReader, data_path::lanes::find_forged_batches};
 
 pub(crate) type Verdict = Result<(), Unorderable>;
 

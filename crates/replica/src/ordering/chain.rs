@@ -4,13 +4,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::{BlockRef, VerifiedJustification};
 use meridel_ledger::{ExecutedBlock, Ledger};
-use meridel_types::{Certificate, Hash, Header, SignedBatch, Verified};
+use meridel_types::{Certificate, Hash, Header, Rank, SignedBatch, Verified};
 
 use crate::{BranchIndex, LaneId, LaneRange, Proposal, TableReader, data_path::carrier::SkipCause};
 
 /// The limits of one branch. An empty first block of a view always fits, so a view can always commit.
 pub(crate) const MAX_VIEW_DEPTH: usize = 64;
 pub(crate) const MAX_BRANCH_BYTES: usize = 64 << 20;
+/// A vote or a cut this many blocks ahead of a node waits until the node has caught up.
+pub(crate) const MAX_VOTE_DISTANCE: u64 = 2 * MAX_VIEW_DEPTH as u64;
 const MAX_TREE_BLOCK_COUNT: usize = 4 * MAX_VIEW_DEPTH;
 
 /// A block's height and hash.
@@ -123,11 +125,59 @@ impl Chain {
         self.find_block(key).map(|block| (&block.reference, &block.executed.ledger))
     }
 
+    /// Returns the state that the children of the block or the root `key` start from.
+    pub fn find_ledger(&self, key: BlockKey) -> Option<&Ledger> {
+        self.find_state(key).map(|(_, ledger)| ledger)
+    }
+
+    /// Returns the lowest uncommitted block of `view`.
+    pub fn find_oldest_block(&self, view: u64) -> Option<&Block> {
+        self.get_blocks().find(|block| block.proposal.header.view == view)
+    }
+
+    /// Returns the highest held block that `committed` displaces. If the branch of `committed` is held, only a
+    /// block of its own view counts.
+    pub fn find_displaced_block(&self, committed: &Header) -> Option<&Block> {
+        let branch: Vec<_> =
+            self.get_branch(compute_block_key(committed)).map(|block| block.reference).collect();
+        let is_displaced = |block: &&Block| {
+            let rank = block.reference.get_rank();
+            rank.height <= committed.height
+                && (rank.view == committed.view || branch.is_empty())
+                && !branch.contains(&block.reference)
+        };
+        self.get_blocks().filter(is_displaced).last()
+    }
+
     /// Returns the block `tip` and its uncommitted ancestors, children first.
     pub fn get_branch(&self, tip: BlockKey) -> impl Iterator<Item = &Block> {
         std::iter::successors(self.find_block(tip), |block| {
             self.find_block(get_parent_key(&block.proposal.header))
         })
+    }
+
+    /// Returns `tip` and its ancestors above `certified`, children first.
+    pub fn get_unprepared_blocks(&self, tip: BlockKey, certified: Rank) -> impl Iterator<Item = &Block> {
+        self.get_branch(tip).take_while(move |block| block.reference.get_rank() > certified)
+    }
+
+    pub fn can_attach_block(&self, proposal: &Proposal) -> bool {
+        self.can_attach_header(&proposal.header, proposal.payload.is_empty())
+    }
+
+    /// Returns true if the parent of `header` is held, and its branch has room for the block.
+    pub fn can_attach_header(&self, header: &Header, is_empty: bool) -> bool {
+        let parent_key = get_parent_key(header);
+        let (depth, byte_count) = self.measure_branch(parent_key, header.view);
+        self.find_state(parent_key).is_some()
+            && depth < MAX_VIEW_DEPTH
+            && (is_empty || byte_count < MAX_BRANCH_BYTES)
+    }
+
+    /// The leader of `view` stays well below the limits of voters, whose commits may lag behind its own.
+    pub fn has_capacity_for_work(&self, parent_key: BlockKey, view: u64) -> bool {
+        let (depth, byte_count) = self.measure_branch(parent_key, view);
+        depth < MAX_VIEW_DEPTH / 2 && byte_count < MAX_BRANCH_BYTES / 4
     }
 
     /// Returns the number of blocks of `view` in the branch, and the bytes of all its blocks.
@@ -195,5 +245,43 @@ impl Chain {
         }
         branch.reverse();
         branch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Fixture;
+
+    #[test]
+    fn a_full_branch_takes_only_an_empty_block_and_a_deep_one_only_a_new_view() {
+        // The number of blocks of view 0 and the size of each, the child's view, whether it is empty, and the result.
+        for (block_count, byte_count, view, is_empty, expected) in [
+            (MAX_VIEW_DEPTH - 1, 0, 0, false, true),
+            (MAX_VIEW_DEPTH, 0, 0, true, false),
+            (MAX_VIEW_DEPTH, 0, 1, false, true),
+            (2, MAX_BRANCH_BYTES / 2, 1, false, false),
+            (2, MAX_BRANCH_BYTES / 2, 1, true, true),
+        ] {
+            let mut fixture = Fixture::new(4, 1);
+            let root = fixture.get_root_key();
+            let tip =
+                (0..block_count).fold(root, |parent_key, _| fixture.insert_block(0, parent_key, byte_count));
+            let header = fixture.build_proposal(view, tip).header;
+            assert_eq!(fixture.chain.can_attach_header(&header, is_empty), expected, "{block_count} {view}");
+            assert!(!fixture.chain.can_attach_header(&Header { parent_hash: Hash::ZERO, ..header }, true));
+        }
+    }
+
+    #[test]
+    fn a_commit_displaces_a_block_of_another_view_only_if_its_own_branch_is_missing() {
+        let mut fixture = Fixture::new(4, 1);
+        let root = fixture.get_root_key();
+        let [earlier, later] = [0, 1].map(|view| fixture.insert_block(view, root, 0));
+        for (view, parent_key, expected) in [(1, root, None), (2, root, Some(earlier.max(later)))] {
+            let displaced =
+                fixture.chain.find_displaced_block(&fixture.build_proposal(view, parent_key).header);
+            assert_eq!(displaced.map(|block| get_block_key(&block.reference)), expected, "view {view}");
+        }
     }
 }

@@ -13,6 +13,16 @@ use crate::{
     persistence::records::Record, state::EpochState,
 };
 
+fn report_decision(position: u64, decision: &Decision) {
+    match decision {
+        Decision::Refused(refusal) => {
+            let reason = Halt { refusals: vec![*refusal] };
+            tracing::error!(position, %reason, next_step = Halt::NEXT_STEP, "the ledger halts");
+        }
+        _ => tracing::info!(position, ?decision, "a proof or motion is decided"),
+    }
+}
+
 impl<S: Store> Replica<S> {
     /// Commits a held block and its ancestors.
     pub(crate) fn commit_block(&mut self, certificate: Verified<Certificate>) -> Fallible {
@@ -77,7 +87,10 @@ impl<S: Store> Replica<S> {
                     batch.get_content_hash()
                 }
                 EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {
-                    self.report_decision(position, decision);
+                    // A halt in the history may have ended long ago.
+                    if !self.log.is_replaying() && self.is_following() {
+                        report_decision(position, decision);
+                    }
                     self.admission.request_governance_check();
                     let key = entry.to_item().expect("only a resolution has no item").compute_key();
                     self.inline_work.remove_key(&key);
@@ -97,26 +110,9 @@ impl<S: Store> Replica<S> {
         self.add_to_counter("committed_entries", entries.len() as u64);
     }
 
-    fn report_decision(&self, position: u64, decision: &Decision) {
-        // A halt in the history may have ended long ago.
-        if self.log.is_replaying() || self.is_recovering() || self.chain.is_detached() {
-            return;
-        }
-        match decision {
-            Decision::Refused(refusal) => {
-                let reason = Halt { refusals: vec![*refusal] };
-                tracing::error!(position, %reason, next_step = Halt::NEXT_STEP, "the ledger halts");
-            }
-            _ => tracing::info!(position, ?decision, "a proof or motion is decided"),
-        }
-    }
-
     /// Runs after the root has moved, or after a detached chain has gained entries.
     pub(crate) fn finish_commit(&mut self, certificate: &Verified<Certificate>) -> Fallible {
-        for voter in certificate.votes.signers.iter() {
-            self.epoch.witnesses[usize::from(voter)].commit = Some(certificate.to_arc());
-        }
-        self.epoch.tally.prune_below(self.compute_tally_floor());
+        self.epoch.record_commit(certificate, self.view.build_vote_window(&self.chain));
         self.pulls.prune_through(certificate.header.height);
         self.report_to_feeders();
         self.forget_dropped_blocks();
@@ -172,29 +168,14 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn announce_epoch(&mut self) {
         for bank in self.epoch.collect_other_members() {
-            self.peers.by_bank.entry(bank).or_default();
+            self.peers.add_peer(bank);
+            self.inbound.add_peer(bank);
         }
         self.outputs.push(Output::Members(Arc::clone(&self.epoch.members)));
         self.restart_data_path();
         self.start_first_view();
         if !self.is_recovering() {
-            self.report_epoch();
-        }
-    }
-
-    /// A starting node reports only the epoch in which its recovery ends.
-    pub(crate) fn report_epoch(&self) {
-        let (membership, is_voter) = (&self.epoch.membership, self.epoch.signer.get_index().is_some());
-        let (epoch, voter_count) = (membership.get_epoch(), membership.get_voter_count());
-        tracing::info!(epoch, voter_count, quorum = membership.get_quorum(), is_voter, "entered an epoch");
-        if !is_voter && membership.find_index(self.config.bank).is_some() {
-            tracing::error!(
-                epoch,
-                "this node lacks the voting key that the membership names, and only observes"
-            );
-        }
-        if let Some(reason) = self.chain.ledger.get_halt() {
-            tracing::error!(%reason, next_step = Halt::NEXT_STEP, "the ledger is halted");
+            self.epoch.report_entry(&self.chain.ledger);
         }
     }
 }

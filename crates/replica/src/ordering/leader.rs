@@ -16,8 +16,9 @@ use crate::{
     },
     execution::{AssembledBlock, BlockInput, JobPurpose, ProposalSlot},
     ordering::{
-        chain::{Block, BlockKey, Chain, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
+        chain::{Block, BlockKey, compute_block_key, get_block_key},
         proposals::MAX_BLOCK_BYTES,
+        proposer::{NextBlock, ProposerContext},
     },
 };
 
@@ -26,32 +27,17 @@ const LOCAL_BACKLOG_BYTES: usize = 192 << 10;
 /// A block with this many times the bytes of the smallest job takes about a millisecond, which pays for a preview.
 const PREVIEW_SIZE_FACTOR: u64 = 4;
 
-/// Returns `tip` and its ancestors above `certified`, children first.
-pub(crate) fn list_unprepared_blocks(
-    chain: &Chain,
-    tip: BlockKey,
-    certified: meridel_types::Rank,
-) -> impl Iterator<Item = &Block> {
-    chain.get_branch(tip).take_while(move |block| block.reference.get_rank() > certified)
-}
-
 impl<S: Store> Replica<S> {
     pub(crate) fn choose_block_interval_us(&self) -> u64 {
         self.pacing.choose_interval_us(&self.config.settings, &self.get_timing())
     }
 
-    pub(crate) fn can_lead(&self) -> bool {
-        self.epoch.signer.check_can_vote().is_ok()
-            && !self.chain.is_detached()
-            && (self.view.number == 0 || self.epoch.timeout_certificate.is_some())
-    }
-
     /// Returns `None` unless this node leads, and may propose.
     pub(crate) fn find_proposal_slot(&self) -> Option<ProposalSlot> {
         let first_parent_key = get_block_key(self.epoch.signer.get_highest());
-        (self.is_leader() && self.can_lead()).then(|| ProposalSlot {
+        (self.is_leader() && self.view.can_lead(&self.epoch, &self.chain)).then(|| ProposalSlot {
             view: self.view.number,
-            parent_key: self.view.last_proposal.map_or(first_parent_key, |(key, _)| key),
+            parent_key: self.view.proposer.get_last_key().unwrap_or(first_parent_key),
             has_lanes: self.has_lanes(),
         })
     }
@@ -59,36 +45,27 @@ impl<S: Store> Replica<S> {
     /// Proposes what the pacing allows, and returns when the block interval allows more.
     pub(crate) fn propose_blocks(&mut self) -> Fallible<Option<u64>> {
         while let Some(slot) = self.find_proposal_slot().filter(|_| !self.executor.is_busy()) {
-            if let Some((key, time_us)) = self.view.last_proposal {
-                if !self.can_extend_block(key) {
-                    break;
-                }
-                let due_us = time_us.saturating_add(self.choose_block_interval_us());
-                if self.now.monotonic_us < due_us {
-                    return Ok(Some(due_us));
-                }
-            }
-            if !self.propose_block(slot)? {
-                break;
+            match self.view.proposer.schedule_next_block(&self.chain, &self.build_proposer_context()) {
+                NextBlock::At(due_us) => return Ok(Some(due_us)),
+                NextBlock::Now if self.propose_block(slot)? => {}
+                NextBlock::Now | NextBlock::AfterEvent => break,
             }
         }
         Ok(None)
     }
 
-    fn can_extend_block(&self, key: BlockKey) -> bool {
-        let Some((_, ledger)) = self.chain.find_state(key) else { return false };
-        let has_batch = self.lanes.has_unordered_batches()
-            || self.staging.has_due_batch(self.now.monotonic_us)
-            || SizeClass::ALL.iter().any(|class| self.carrier.has_batches(*class));
-        let unprepared = list_unprepared_blocks(&self.chain, key, self.epoch.signer.get_highest().get_rank());
-        // A view's empty first block does not hold up the work behind it.
-        let depth = unprepared
-            .filter(|block| block.justification.is_none() || !block.proposal.payload.is_empty())
-            .count();
-        (self.inline_work.get_count() > 0 || (has_batch && !ledger.is_halted()) || ledger.is_resolution_due())
-            && !ledger.is_closing()
-            && (depth as u64) < self.choose_depth()
-            && self.has_capacity_for_work(key)
+    fn build_proposer_context(&self) -> ProposerContext {
+        ProposerContext {
+            now_us: self.now.monotonic_us,
+            view: self.view.number,
+            certified: self.epoch.signer.get_highest().get_rank(),
+            has_inline_work: self.inline_work.get_count() > 0,
+            has_batches: self.lanes.has_unordered_batches()
+                || self.staging.has_due_batch(self.now.monotonic_us)
+                || SizeClass::ALL.iter().any(|class| self.carrier.has_batches(*class)),
+            max_depth: self.choose_depth(),
+            interval_us: self.choose_block_interval_us(),
+        }
     }
 
     fn choose_depth(&self) -> u64 {
@@ -100,19 +77,16 @@ impl<S: Store> Replica<S> {
         if has_full_block { depth.max(self.view.block_budget.get_depth()) } else { depth }
     }
 
-    /// The leader stays well below the limits of voters, whose commits may lag behind its own.
-    fn has_capacity_for_work(&self, parent_key: BlockKey) -> bool {
-        let (depth, byte_count) = self.chain.measure_branch(parent_key, self.view.number);
-        depth < MAX_VIEW_DEPTH / 2 && byte_count < MAX_BRANCH_BYTES / 4
-    }
-
     fn select_work(&mut self, parent_key: BlockKey) -> Fallible<BlockInput> {
         let mut selection = BlockInput { time_ms: self.now.unix_ms, ..BlockInput::default() };
-        let Some((_, ledger)) = self.chain.find_state(parent_key) else { return Ok(selection) };
+        let Some(ledger) = self.chain.find_ledger(parent_key) else { return Ok(selection) };
         let (is_halted, timing) = (ledger.is_halted(), self.get_timing());
         // Relays drop a justification, so with relays a view's first block goes to everyone and must be small.
-        let is_sent_directly = self.view.last_proposal.is_none() && self.uses_relays();
-        if ledger.is_closing() || is_sent_directly || !self.has_capacity_for_work(parent_key) {
+        let is_sent_directly = self.view.proposer.is_first_block() && self.uses_relays();
+        if ledger.is_closing()
+            || is_sent_directly
+            || !self.chain.has_capacity_for_work(parent_key, self.view.number)
+        {
             return Ok(selection);
         }
         let budget_bytes = match self.has_lanes() {
@@ -155,7 +129,7 @@ impl<S: Store> Replica<S> {
             credit_bytes: self.pacing.get_credit_bytes(),
             optimistic_bytes: self.pacing.compute_limits().optimistic_bytes
                 + compute_distance_bytes(timing.round_trip_us),
-            block_bytes: self.view.cut_budget.choose_limit_bytes(block_bytes as u64, owner_count, &timing),
+            block_bytes: self.view.proposer.choose_cut_limit_bytes(block_bytes as u64, owner_count, &timing),
             prepare_us: self.pacing.get_prepare_us(),
             view_started_us: self.view.started_us,
         };
@@ -169,7 +143,7 @@ impl<S: Store> Replica<S> {
         selection.contents =
             self.cutter.select_ranges(&self.lanes, unprepared, &parent_key.1, &limits, &timing);
         let cut_bytes: u64 = selection.contents.iter().map(|content| content.range.length).sum();
-        self.view.cut_budget.record_cut(cut_bytes >= limits.block_bytes, timing.now_us);
+        self.view.proposer.record_cut(cut_bytes >= limits.block_bytes, timing.now_us);
         let keys =
             selection.contents.iter().flat_map(|content| &content.batches).map(|batch| batch.get_id_key());
         let successors = self.lanes.collect_successors(keys, &parent_key.1, MAX_BLOCK_BYTES / 8);
@@ -185,9 +159,9 @@ impl<S: Store> Replica<S> {
         items: &mut Vec<Item>,
     ) -> Fallible {
         let index = self.chain.build_index(parent_key, self.storage.get_table());
-        let Some((_, ledger)) = self.chain.find_state(parent_key) else { return Ok(()) };
+        let Some(ledger) = self.chain.find_ledger(parent_key) else { return Ok(()) };
         let (mut classes, mut byte_count) = (SizeClass::ALL, 0);
-        classes.rotate_left(self.view.last_proposal.map_or(0, |((height, _), _)| height as usize % 2));
+        classes.rotate_left(self.view.proposer.get_last_key().map_or(0, |(height, _)| height as usize % 2));
         for class in classes {
             while byte_count < max_bytes
                 && let Some(batch) = self.carrier.pop_batch(class)
@@ -218,13 +192,13 @@ impl<S: Store> Replica<S> {
 
     /// Returns false if there was nothing to propose. A view's first block may be empty, and so may one that resolves.
     fn propose_block(&mut self, slot: ProposalSlot) -> Fallible<bool> {
-        let is_first = self.view.last_proposal.is_none();
+        let is_first = self.view.proposer.is_first_block();
         if is_first {
             self.lanes.follow_branch(&self.chain, slot.parent_key);
         }
         let selection = self.select_work(slot.parent_key)?;
         let is_resolution_due =
-            self.chain.find_state(slot.parent_key).is_some_and(|(_, ledger)| ledger.is_resolution_due());
+            self.chain.find_ledger(slot.parent_key).is_some_and(|ledger| ledger.is_resolution_due());
         if !is_first && !is_resolution_due && selection.inline.is_empty() && selection.contents.is_empty() {
             return Ok(false);
         }
@@ -265,7 +239,7 @@ impl<S: Store> Replica<S> {
         BlockInput { mut inline, contents, .. }: BlockInput,
         AssembledBlock { payload, payload_hash, commitment, executed, skips }: AssembledBlock,
     ) -> Fallible<bool> {
-        let is_first = self.view.last_proposal.is_none();
+        let is_first = self.view.proposer.is_first_block();
         let header = Header {
             epoch: self.epoch.membership.get_epoch(),
             view: self.view.number,
@@ -281,7 +255,7 @@ impl<S: Store> Replica<S> {
         }
         self.drop_refused_items(&mut inline, &skips);
         self.view
-            .cut_budget
+            .proposer
             .record_skipped_bytes(skips.iter().map(|skip| skip.item.compute_encoded_length()).sum());
         let Ok(signed) = self.epoch.signer.sign_proposal(&header) else { return Ok(false) };
         let timeout_certificate = self.epoch.timeout_certificate.clone().filter(|_| is_first);
@@ -292,8 +266,8 @@ impl<S: Store> Replica<S> {
         let proposal =
             Arc::new(Proposal { header, signature: signed.signature, routing, justification, payload });
         self.send_proposal(&proposal, inline, &contents);
-        self.view.last_proposal = Some((compute_block_key(&header), started_us));
-        let is_descendant = self.chain.find_state(parent_key).is_some_and(|(_, ledger)| ledger.is_closing());
+        self.view.proposer.record_proposal(compute_block_key(&header), started_us);
+        let is_descendant = self.chain.find_ledger(parent_key).is_some_and(|ledger| ledger.is_closing());
         self.count_event(if is_descendant { "proposed_closing_descendants" } else { "proposed_blocks" });
         self.store_assembled_block(&proposal, verified, executed, skips, contents)?;
         Ok(true)
@@ -308,7 +282,7 @@ impl<S: Store> Replica<S> {
             let proposal =
                 Proposal { payload: inline, justification: proposal.justification.clone(), ..**proposal };
             self.send_to_voters(Message::Cut(Arc::new(Cut { proposal, ranges, credit_bytes })));
-        } else if self.view.last_proposal.is_none() {
+        } else if self.view.proposer.is_first_block() {
             self.send_message(self.epoch.collect_other_members(), Message::Proposal(Arc::clone(proposal)));
         } else {
             let hashes = self.staging.record_proposal(proposal, self.now.monotonic_us);

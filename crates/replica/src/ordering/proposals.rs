@@ -4,15 +4,13 @@ use std::sync::Arc;
 
 use meridel_consensus::{BlockRef, VerifiedJustification};
 use meridel_ledger::ExecutedBlock;
-use meridel_types::{BankId, Header, Item, Rank, SignedStatement, StatementKind};
+use meridel_types::{BankId, Header, Item, SignedStatement, StatementKind};
 
 use crate::{
     Channel, Fallible, Justification, Message, Proposal, Replica, Store,
     data_path::lanes::{RangeContent, find_forged_batches},
     execution::execute_block,
-    ordering::chain::{
-        Block, BlockLanes, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key, get_parent_key,
-    },
+    ordering::chain::{Block, BlockLanes, compute_block_key, get_block_key, get_parent_key},
     queries::latency::BlockEvent,
     replica::Disposition,
 };
@@ -21,8 +19,6 @@ use crate::{
 pub(crate) const MAX_BLOCK_BYTES: usize = 8 << 20;
 /// Well above what a leader adds. Markers are free to make, and each costs every voter two hashes.
 pub(crate) const MAX_MARKER_COUNT: usize = 16 << 10;
-/// A node that has been given another block takes up to a second to learn of it.
-const KEPT_PROPOSAL_COUNT: usize = 1024;
 
 impl From<&VerifiedJustification> for Justification {
     fn from(VerifiedJustification { timeouts, parent }: &VerifiedJustification) -> Self {
@@ -40,7 +36,7 @@ impl<S: Store> Replica<S> {
         if self.is_obsolete(sender, proposal) {
             return Ok(Disposition::Done);
         }
-        if !self.can_attach_block(proposal) {
+        if !self.chain.can_attach_block(proposal) {
             return Ok(Disposition::Deferred);
         }
         let parent_view =
@@ -68,63 +64,33 @@ impl<S: Store> Replica<S> {
     /// Tells the monitor if the leader has already proposed at this view and height, unless this is the
     /// block that an earlier cut lacks.
     pub(crate) fn report_repeated_proposal(&mut self, sender: BankId, proposal: &Proposal) -> bool {
-        let leader = self.epoch.find_leader_index(proposal.header.view);
-        let earlier =
-            self.epoch.tally.find_statement(proposal.header.get_rank(), StatementKind::Proposal, leader);
-        let Some(&earlier) = earlier.filter(|_| !self.pulls.has_cut(compute_block_key(&proposal.header)))
+        let earlier = self.epoch.find_leader_statement(proposal.header.get_rank());
+        let Some(earlier) = earlier.filter(|_| !self.pulls.has_cut(compute_block_key(&proposal.header)))
         else {
             return false;
         };
-        self.report_statements(sender, leader, [earlier, self.build_leader_statement(proposal)]);
+        let leader = self.epoch.find_leader_index(proposal.header.view);
+        self.report_statements(sender, leader, [earlier, self.epoch.build_leader_statement(proposal)]);
         true
     }
 
     /// Runs before `committed` becomes the root. Votes may go to the leader alone, so nobody else knows
     /// of a block that it has given only this node.
     pub(crate) fn publish_conflicting_proposal(&mut self, committed: &Header) {
-        let branch: Vec<_> =
-            self.chain.get_branch(compute_block_key(committed)).map(|block| block.reference).collect();
-        let may_conflict = |block: &&Block| {
-            let rank = block.reference.get_rank();
-            rank.height <= committed.height
-                && (rank.view == committed.view || branch.is_empty())
-                && !branch.contains(&block.reference)
-        };
-        if let Some(block) =
-            self.chain.get_blocks().filter(may_conflict).last().filter(|_| !self.log.is_replaying())
-        {
-            let signed = self.build_leader_statement(&block.proposal);
+        if let Some(block) = self.chain.find_displaced_block(committed).filter(|_| !self.log.is_replaying()) {
+            let signed = self.epoch.build_leader_statement(&block.proposal);
             self.send_to_voters(Message::LeaderStatement(Box::new(signed)));
         }
     }
 
     pub(crate) fn handle_leader_statement(&mut self, sender: BankId, signed: &SignedStatement) {
-        let statement = &signed.statement;
-        if let Some(&held) = self.epoch.proposals.get(&(statement.height, statement.view))
-            && held.statement.epoch == statement.epoch
-            && held.statement.block_hash != statement.block_hash
-        {
-            self.report_statements(sender, self.epoch.find_leader_index(statement.view), [held, *signed]);
+        if let Some(held) = self.epoch.held_proposals.find_conflict(&signed.statement) {
+            self.report_statements(
+                sender,
+                self.epoch.find_leader_index(held.statement.view),
+                [held, *signed],
+            );
         }
-    }
-
-    fn build_leader_statement(&self, proposal: &Proposal) -> SignedStatement {
-        let statement =
-            proposal.header.build_statement(self.epoch.membership.get_chain_id(), StatementKind::Proposal);
-        SignedStatement { statement, signature: proposal.signature }
-    }
-
-    pub(crate) fn can_attach_block(&self, proposal: &Proposal) -> bool {
-        self.can_attach_header(&proposal.header, proposal.payload.is_empty())
-    }
-
-    /// Returns true if the parent of `header` is held, and its branch has room for the block.
-    pub(crate) fn can_attach_header(&self, header: &Header, is_empty: bool) -> bool {
-        let parent_key = get_parent_key(header);
-        let (depth, byte_count) = self.chain.measure_branch(parent_key, header.view);
-        self.chain.find_state(parent_key).is_some()
-            && depth < MAX_VIEW_DEPTH
-            && (is_empty || byte_count < MAX_BRANCH_BYTES)
     }
 
     /// Verifies the certificates of a view's first block and enters the view. Fails if they do not justify the block.
@@ -134,7 +100,7 @@ impl<S: Store> Replica<S> {
         proposal: &Proposal,
     ) -> Fallible<Result<Option<VerifiedJustification>, ()>> {
         let Some(justification) = &proposal.justification else { return Ok(Ok(None)) };
-        let Some(justification) = self.verify_justification(proposal, justification) else {
+        let Some(justification) = self.epoch.verify_justification(proposal, justification) else {
             self.ban_peer(sender, "invalid justification");
             return Ok(Err(()));
         };
@@ -144,38 +110,6 @@ impl<S: Store> Replica<S> {
         }
         self.adopt_timeout_certificate(&justification.timeouts)?;
         Ok(Ok(Some(justification)))
-    }
-
-    fn verify_justification(
-        &self,
-        proposal: &Proposal,
-        justification: &Justification,
-    ) -> Option<VerifiedJustification> {
-        let (header, membership) = (&proposal.header, &self.epoch.membership);
-        // Any certificate on the same thing will do, so this node's own are not verified again.
-        let parent = match &justification.parent {
-            Some(certificate) => Some(match &self.epoch.highest {
-                Some(highest) if highest.header == certificate.header => highest.clone(),
-                _ => membership.verify_certificate(certificate).ok()?,
-            }),
-            None => None,
-        };
-        let reference = parent
-            .as_ref()
-            .map_or(*self.epoch.signer.get_genesis(), |parent| BlockRef::from_header(&parent.header));
-        let is_sufficient =
-            |view: u64, rank: Rank| header.view.checked_sub(1) == Some(view) && rank <= reference.get_rank();
-        let timeouts = match &self.epoch.timeout_certificate {
-            Some(timeout_certificate)
-                if is_sufficient(timeout_certificate.view, timeout_certificate.get_highest_rank()) =>
-            {
-                timeout_certificate.clone()
-            }
-            _ => membership.verify_timeout_certificate(&justification.timeouts).ok()?,
-        };
-        (get_block_key(&reference) == get_parent_key(header)
-            && is_sufficient(timeouts.view, timeouts.get_highest_rank()))
-        .then_some(VerifiedJustification { timeouts, parent })
     }
 
     /// Stores a block that passed `can_attach_block`, if it is valid.
@@ -198,17 +132,15 @@ impl<S: Store> Replica<S> {
         if self.chain.find_block(compute_block_key(header)).is_some() {
             return false;
         }
-        let is_oversized = header.read_count as usize > MAX_MARKER_COUNT;
-        let is_authentic = self.is_signed_by_leader(proposal)
-            && (is_oversized || payload.build_read_tree().compute_root() == header.read_root);
-        if !is_authentic {
+        if !self.epoch.is_authentic_proposal(proposal) {
             self.ban_peer(sender, "the proposal does not match its signature");
             return false;
         }
-        self.record_leader_statement(proposal);
-        let is_well_formed = !is_oversized
+        self.epoch.record_leader_statement(proposal);
+        let is_well_formed = header.read_count as usize <= MAX_MARKER_COUNT
             && payload.compute_encoded_length() <= MAX_BLOCK_BYTES
-            && self.verify_batches(&payload.items);
+            && find_forged_batches(&self.chain.ledger, payload.items.iter().filter_map(Item::as_batch))
+                .is_empty();
         if !is_well_formed {
             self.reject_block(sender, header);
         }
@@ -228,15 +160,8 @@ impl<S: Store> Replica<S> {
             return Ok(());
         };
         let byte_count = proposal.payload.compute_encoded_length() + size_of::<Proposal>();
-        self.refund_peer(sender, Channel::Payload, byte_count);
+        self.inbound.refund_message(sender, Channel::Payload, byte_count);
         self.store_block(proposal, justification, executed, None)
-    }
-
-    /// `proposal` must have the leader's signature.
-    pub(crate) fn record_leader_statement(&mut self, proposal: &Proposal) {
-        let (leader, signed) =
-            (self.epoch.find_leader_index(proposal.header.view), self.build_leader_statement(proposal));
-        self.epoch.tally.record_statement(&self.epoch.membership, leader, signed);
     }
 
     pub(crate) fn reject_block(&mut self, sender: BankId, header: &Header) {
@@ -249,28 +174,6 @@ impl<S: Store> Replica<S> {
         self.ban_peer(sender, "invalid block");
     }
 
-    pub(crate) fn has_leader_signature(&self, proposal: &Proposal) -> bool {
-        let (digest, membership) =
-            (self.build_leader_statement(proposal).statement.compute_digest(), &self.epoch.membership);
-        membership.verify_signature(
-            self.epoch.find_leader_index(proposal.header.view),
-            &digest,
-            &proposal.signature,
-        )
-    }
-
-    /// Checks the signature, the items and the number of read markers.
-    pub(crate) fn is_signed_by_leader(&self, proposal: &Proposal) -> bool {
-        let Proposal { header, payload, .. } = proposal;
-        self.has_leader_signature(proposal)
-            && payload.read_markers.len() == header.read_count as usize
-            && payload.compute_hash() == header.payload_hash
-    }
-
-    fn verify_batches(&self, items: &[Item]) -> bool {
-        find_forged_batches(&self.chain.ledger, items.iter().filter_map(Item::as_batch)).is_empty()
-    }
-
     /// `lanes` is set if the block has been assembled here.
     pub(crate) fn store_block(
         &mut self,
@@ -279,7 +182,7 @@ impl<S: Store> Replica<S> {
         executed: ExecutedBlock,
         lanes: Option<(BlockLanes, Vec<RangeContent>)>,
     ) -> Fallible {
-        let (header, statement) = (proposal.header, self.build_leader_statement(proposal));
+        let (header, statement) = (proposal.header, self.epoch.build_leader_statement(proposal));
         let (key, byte_count) = (compute_block_key(&header), proposal.payload.compute_encoded_length());
         let (mut lanes, contents) = lanes.unzip();
         for content in contents.iter().flatten().filter(|content| !content.is_held) {
@@ -318,10 +221,7 @@ impl<S: Store> Replica<S> {
         let signer = &self.epoch.signer;
         let protected =
             [Some(signer.get_highest()), signer.get_prepared()].into_iter().flatten().map(get_block_key);
-        self.epoch.proposals.insert((header.height, header.view), statement);
-        if self.epoch.proposals.len() > KEPT_PROPOSAL_COUNT {
-            self.epoch.proposals.pop_first();
-        }
+        self.epoch.held_proposals.insert_statement(statement);
         self.chain.insert_block(block, protected);
         self.latency.record_event(key, BlockEvent::Executed, self.now.monotonic_us);
         if header.view == self.view.number {

@@ -2,28 +2,21 @@
 
 use std::sync::Arc;
 
-use meridel_consensus::{Recorded, SignerRefusal};
+use meridel_consensus::Recorded;
 use meridel_types::{
-    BankId, Certificate, Hash, Item, Rank, SignedStatement, Statement, StatementKind, Verified,
-    preload_batches,
+    BankId, Certificate, Hash, Item, Rank, SignedStatement, StatementKind, Verified, preload_batches,
 };
 
 use crate::{
     Channel, Fallible, Message, Progress, Replica, Store, Vote,
-    ordering::chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
+    ordering::{
+        chain::{BlockKey, compute_block_key, get_parent_key},
+        vote_window::VoteAge,
+    },
     persistence::records::Record,
     queries::latency::BlockEvent,
     replica::Disposition,
 };
-
-/// How far a correct clock may be from the true time, and a new block's time from a correct clock.
-const MAX_CLOCK_ERROR_MS: u64 = 30_000;
-/// The transit time that is allowed for a block's time or a reported clock.
-const MAX_CLOCK_TRANSIT_MS: u64 = 5_000;
-/// How far two correct clocks can appear to be from each other.
-pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 2 * MAX_CLOCK_ERROR_MS + MAX_CLOCK_TRANSIT_MS;
-/// Statements on this many committed blocks are kept, so that the monitor sees late double votes.
-const MONITORED_DEPTH: u64 = 16;
 
 const MAX_COMMIT_VOTE_WAIT_US: u64 = 11_500;
 
@@ -41,7 +34,11 @@ impl<S: Store> Replica<S> {
             let expected_ms = self.now.unix_ms.max(parent.get_ledger().time_ms);
             let is_timely = parent.get_ledger().is_closing()
                 || header.ledger.time_ms == expected_ms
-                || self.is_near_correct_clock(header.ledger.time_ms);
+                || self.health.get_clocks().is_near_correct_clock(
+                    header.ledger.time_ms,
+                    &self.epoch,
+                    self.now,
+                );
             if is_timely
                 && ledger.is_under_current_rules(&block.proposal.payload.items)
                 && !block.executed.has_displaced_retry
@@ -55,38 +52,13 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    /// Correct clocks can be too far apart for any leader to satisfy a quorum of them, so a voter defers to
-    /// f + 1 others. Of 2f + 1 correct clocks, f + 1 are always within `MAX_CLOCK_ERROR_MS` of each other.
-    fn is_near_correct_clock(&self, time_ms: u64) -> bool {
-        let distance_ms = time_ms.abs_diff(self.now.unix_ms);
-        if distance_ms <= MAX_CLOCK_ERROR_MS {
-            return true;
-        }
-        // A clock that agrees with this node's gets no allowance for transit, which would widen the limit.
-        let limit_ms = (distance_ms - MAX_CLOCK_TRANSIT_MS)
-            .clamp(MAX_CLOCK_ERROR_MS, MAX_CLOCK_ERROR_MS + MAX_CLOCK_TRANSIT_MS);
-        distance_ms <= MAX_CLOCK_SKEW_MS
-            && self.count_near_clocks(time_ms, limit_ms) > self.epoch.membership.get_fault_bound().into()
-    }
-
     pub(crate) fn cast_commit_votes(&mut self) -> Fallible {
-        while let Some(certificate) = self.view.commit_queue.pop_front() {
-            let key = compute_block_key(&certificate.header);
-            if self.chain.find_block(key).is_none() {
-                continue;
-            }
-            match self.epoch.signer.sign_commit(&certificate) {
-                Ok(signed) => {
-                    self.latency.record_event(key, BlockEvent::Synced, self.now.monotonic_us);
-                    self.due.view_review |= self.pacemaker.has_delayed_timeout();
-                    self.send_vote(key, signed)?
-                }
-                Err(SignerRefusal::NotDurable) => {
-                    self.view.commit_queue.push_front(certificate);
-                    break;
-                }
-                Err(_) => {}
-            }
+        while let Some((key, signed)) =
+            self.view.commit_queue.sign_next_vote(&self.chain, &mut self.epoch.signer)
+        {
+            self.latency.record_event(key, BlockEvent::Synced, self.now.monotonic_us);
+            self.due.view_review |= self.pacemaker.has_delayed_timeout();
+            self.send_vote(key, signed)?;
         }
         Ok(())
     }
@@ -139,37 +111,30 @@ impl<S: Store> Replica<S> {
         self.handle_vote(self.config.bank, &vote).map(drop)
     }
 
-    /// Returns the lowest rank for which proposals and votes are kept.
-    pub(crate) fn compute_tally_floor(&self) -> Rank {
-        let root = self.chain.root.get_rank();
-        let previous_view = Rank { view: self.view.number.saturating_sub(1), height: 0 };
-        Rank { height: root.height.saturating_sub(MONITORED_DEPTH), ..root }.max(previous_view)
-    }
-
     pub(crate) fn handle_vote(&mut self, sender: BankId, vote: &Vote) -> Fallible<Disposition> {
         let membership = &self.epoch.membership;
         let statement = vote.to_statement(membership.get_chain_id());
         let rank = statement.get_rank();
         let root_height = self.chain.root.get_rank().height;
         let Some(voter) = membership.find_index(sender) else { return Ok(Disposition::Done) };
-        if statement.kind == StatementKind::Proposal
-            || rank < self.compute_tally_floor()
-            || rank.height < root_height.saturating_sub(MONITORED_DEPTH)
-        {
-            return Ok(Disposition::Done);
+        let highest = self.epoch.signer.get_highest().get_rank();
+        match self.view.build_vote_window(&self.chain).classify_vote(rank, highest) {
+            _ if statement.kind == StatementKind::Proposal => return Ok(Disposition::Done),
+            VoteAge::Stale => return Ok(Disposition::Done),
+            VoteAge::Early => return Ok(Disposition::Deferred),
+            VoteAge::Current => self.peers.record_current_vote(sender),
         }
-        let max_height = self.epoch.signer.get_highest().get_rank().height + 2 * MAX_VIEW_DEPTH as u64;
-        if rank.view > self.view.number || rank.height > max_height {
-            return Ok(Disposition::Deferred);
-        }
-        self.peers.by_bank.entry(sender).and_modify(|peer| peer.needs_catch_up = false);
         let signed = SignedStatement { statement, signature: vote.signature };
         let recorded = self.epoch.tally.record_statement(membership, voter, signed);
         self.collect_vote(voter, &statement);
         match recorded {
             Recorded::Repeated(earlier) => self.report_statements(sender, voter, [*earlier, signed]),
             Recorded::First { is_quorum } => {
-                self.answer_conflicting_vote(sender, &statement);
+                if let Some(proposed) = self.epoch.find_conflicting_proposal(&statement)
+                    && sender != self.config.bank
+                {
+                    self.send_to(sender, Message::LeaderStatement(Box::new(proposed)));
+                }
                 let key = (rank.height, statement.block_hash);
                 let is_missing = self.chain.find_block(key).is_none();
                 let is_pullable =
@@ -190,24 +155,12 @@ impl<S: Store> Replica<S> {
         Ok(Disposition::Done)
     }
 
-    /// A correct voter of another block holds the leader's signature on that one, and then has a proof.
-    fn answer_conflicting_vote(&mut self, sender: BankId, vote: &Statement) {
-        let leader = self.epoch.find_leader_index(vote.view);
-        if let Some(&proposed) =
-            self.epoch.tally.find_statement(vote.get_rank(), StatementKind::Proposal, leader)
-            && proposed.statement.block_hash != vote.block_hash
-            && sender != self.config.bank
-        {
-            self.send_to(sender, Message::LeaderStatement(Box::new(proposed)));
-        }
-    }
-
     /// Builds and adopts a certificate on a held block, if the votes for it have a quorum.
     pub(crate) fn certify_block(&mut self, key: BlockKey, kind: StatementKind) -> Fallible {
         let Some(proposal) = self.chain.find_block(key).map(|block| Arc::clone(&block.proposal)) else {
             return Ok(());
         };
-        if !self.is_new_certificate(kind, proposal.header.get_rank()) {
+        if !self.epoch.is_new_certificate(&self.chain, kind, proposal.header.get_rank()) {
             return Ok(());
         }
         let certificate = loop {
@@ -225,20 +178,6 @@ impl<S: Store> Replica<S> {
         self.adopt_certificate(certificate)
     }
 
-    pub(crate) fn is_new_certificate(&self, kind: StatementKind, rank: Rank) -> bool {
-        let known =
-            if kind == StatementKind::Commit { &self.chain.root } else { self.epoch.signer.get_highest() };
-        rank > known.get_rank()
-    }
-
-    pub(crate) fn handle_certificate(
-        &mut self,
-        sender: BankId,
-        certificate: &Arc<Certificate>,
-    ) -> Fallible<Disposition> {
-        self.relay_certificate(sender, certificate, Vec::new())
-    }
-
     /// Adopts a new and valid certificate, and passes it on to `recipients`.
     pub(crate) fn relay_certificate(
         &mut self,
@@ -246,7 +185,7 @@ impl<S: Store> Replica<S> {
         certificate: &Arc<Certificate>,
         recipients: Vec<BankId>,
     ) -> Fallible<Disposition> {
-        if !self.is_new_certificate(certificate.kind, certificate.header.get_rank()) {
+        if !self.epoch.is_new_certificate(&self.chain, certificate.kind, certificate.header.get_rank()) {
             return Ok(Disposition::Done);
         }
         // Comparing headers spares a hash at each retry.
@@ -255,7 +194,11 @@ impl<S: Store> Replica<S> {
         }
         match self.epoch.membership.verify_certificate(certificate) {
             Ok(certificate) => {
-                self.refund_peer(sender, Channel::Control, borsh::object_length(&*certificate).unwrap_or(0));
+                self.inbound.refund_message(
+                    sender,
+                    Channel::Control,
+                    borsh::object_length(&*certificate).unwrap_or(0),
+                );
                 self.send_message(recipients, Message::Certificate(certificate.to_arc()));
                 self.adopt_certificate(certificate)?;
             }
@@ -291,7 +234,7 @@ impl<S: Store> Replica<S> {
         self.record_prepare_certificate(certificate.header.view);
         self.raise_highest(&certificate)?;
         if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {
-            self.view.commit_queue.push_back(certificate);
+            self.view.commit_queue.push_certificate(certificate);
             // The sync overlaps with whatever else has arrived, such as the next block.
             self.log.require_sync();
             self.flush_log()?;
@@ -308,7 +251,7 @@ impl<S: Store> Replica<S> {
             oldest.map(|block| block.received_us).or(self.pulls.find_oldest_cut_us(self.view.number));
         let timing = self.get_timing();
         // Commit votes can need a slower voter than prepare votes do.
-        let first = self.chain.get_blocks().find(|block| block.proposal.header.view == self.view.number);
+        let first = self.chain.find_oldest_block(self.view.number);
         let late_us =
             first.map(|block| block.received_us + timing.timeout_us / 3).filter(|us| *us < timing.now_us);
         if let Some(since_us) = unprepared_us.into_iter().chain(late_us).min() {
@@ -318,7 +261,7 @@ impl<S: Store> Replica<S> {
 
     /// Logs and keeps a certificate on a held block, if it is the highest.
     pub(crate) fn raise_highest(&mut self, certificate: &Verified<Certificate>) -> Fallible {
-        if self.is_new_certificate(StatementKind::Prepare, certificate.header.get_rank()) {
+        if self.epoch.is_new_certificate(&self.chain, StatementKind::Prepare, certificate.header.get_rank()) {
             self.log_branch(&certificate.header)?;
             self.append_record(&Record::Highest(certificate.to_arc()))?;
             self.inform_signer(certificate);
@@ -328,10 +271,7 @@ impl<S: Store> Replica<S> {
 
     /// The caller has logged the certificate.
     pub(crate) fn inform_signer(&mut self, certificate: &Verified<Certificate>) {
-        if self.is_new_certificate(StatementKind::Prepare, certificate.header.get_rank()) {
-            self.epoch.highest = Some(certificate.clone());
-        }
-        self.epoch.signer.adopt_certificate(certificate);
+        self.epoch.adopt_certificate(certificate);
         self.follow_view(None);
         // Timeouts and recovery answers may have waited for this rank.
         self.due.view_review |= self.epoch.timeouts.has_timeouts() || self.is_recovering();

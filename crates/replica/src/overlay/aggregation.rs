@@ -104,7 +104,7 @@ impl<S: Store> Replica<S> {
         let (now_us, committed_rank) = (self.now.monotonic_us, self.chain.root.get_rank());
         self.view.aggregation.return_paths.retain(|(rank, _), _| *rank > committed_rank);
         let mut collections = std::mem::take(&mut self.view.aggregation.collections);
-        collections.retain(|&(rank, kind), _| self.is_new_certificate(kind, rank));
+        collections.retain(|&(rank, kind), _| self.epoch.is_new_certificate(&self.chain, kind, rank));
         for collection in collections.values_mut() {
             if collection.deadline_us.take_if(|deadline_us| now_us >= *deadline_us).is_some() {
                 self.send_aggregate(collection.statement, &std::mem::take(&mut collection.received));

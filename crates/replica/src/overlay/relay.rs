@@ -211,8 +211,10 @@ impl<S: Store> Replica<S> {
         for _ in 0..self.view.relaying.deliveries.len() {
             let mut delivery = self.view.relaying.deliveries.pop_front()?;
             let rank = delivery.message.get_header().get_rank();
-            let Some(kind) =
-                delivery.message.get_expected_vote().filter(|_| rank >= self.compute_tally_floor())
+            let Some(kind) = delivery
+                .message
+                .get_expected_vote()
+                .filter(|_| rank >= self.view.build_vote_window(&self.chain).compute_floor())
             else {
                 continue;
             };
@@ -225,14 +227,18 @@ impl<S: Store> Replica<S> {
                 continue;
             }
             // While certificates follow each other, a message without one is only queued.
-            let certified_us =
-                if self.is_new_certificate(kind, rank) { self.view.relaying.certified_us } else { 0 };
+            let certified_us = if self.epoch.is_new_certificate(&self.chain, kind, rank) {
+                self.view.relaying.certified_us
+            } else {
+                0
+            };
             // Both attempts of both phases should fit into one view timeout.
             let timeout_us = self.compute_view_timeout_us();
             // A needless repair of a block doubles the load on a full link.
             let estimated_us = self.view.block_budget.estimate_wait_us(delivery.payload_bytes) * 3 / 2;
             let is_in_transit = delivery.payload_bytes >= MIN_SLOW_PAYLOAD_BYTES
-                && (delivery.answered_us.is_none() || !self.is_new_certificate(kind, rank));
+                && (delivery.answered_us.is_none()
+                    || !self.epoch.is_new_certificate(&self.chain, kind, rank));
             let transfer_us = if is_in_transit { estimated_us } else { 0 };
             let wait_us = (timeout_us / 5).max(transfer_us).max(self.pacing.get_prepare_us() * 3 / 2);
             let mut deadline_us = (delivery.sent_us + wait_us).max(certified_us + wait_us * 2 / 3);
@@ -269,7 +275,7 @@ impl<S: Store> Replica<S> {
         // An invalid aggregate must not pass for the votes that it names.
         let invalid_relays = self.epoch.tally.drop_invalid_aggregates(&self.epoch.membership, rank, kind);
         self.reject_votes(invalid_relays);
-        let is_late = self.is_new_certificate(kind, rank);
+        let is_late = self.epoch.is_new_certificate(&self.chain, kind, rank);
         // Nothing records the aggregates that follow a commit, so the slowest correct relay would look silent.
         if kind == StatementKind::Commit && !is_late {
             return;
@@ -373,7 +379,10 @@ impl<S: Store> Replica<S> {
         }
         let is_held = self.chain.get_blocks().any(|block| block.proposal.header == certificate.header);
         let is_known = is_held || certificate.kind == StatementKind::Commit;
-        if recipients.is_empty() || !is_known || self.is_new_certificate(certificate.kind, rank) {
+        if recipients.is_empty()
+            || !is_known
+            || self.epoch.is_new_certificate(&self.chain, certificate.kind, rank)
+        {
             return self.relay_certificate(sender, certificate, recipients);
         }
         // This node has built or received such a certificate already, and passes on its own.

@@ -1,25 +1,35 @@
-//! What this node has observed of the other members: connections, round trips and claims.
+//! What this node has observed of the other members, and what it accepts from them.
+//!
+//! [`Peers`] has the connections, round trips, claims and bans, [`inbound::InboundFilter`] the budgets of
+//! received bytes, and [`health::Health`] the states of the members. `routing` connects them to the replica.
 
+pub(crate) mod clocks;
 pub(crate) mod fragments;
 pub(crate) mod health;
 pub(crate) mod inbound;
 pub(crate) mod pending_keys;
-pub(crate) mod quorum_monitor;
+mod quorum_monitor;
 pub(crate) mod rate_limit;
-pub(crate) mod waste;
+mod routing;
+#[cfg(test)]
+mod tests;
+mod waste;
 
 use std::collections::BTreeMap;
 
-use meridel_types::{BankId, VoterIndex, api::MemberState};
+use meridel_types::{BankId, api::MemberState};
 
 use crate::{
-    Channel, Message, Progress, Replica, Store,
+    Progress,
     data_path::{pacing::WIDE_AREA_ROUND_TRIP_US, timing::select_reached_value},
-    peers::{fragments::Assembler, waste::Waste},
+    ordering::chain::MAX_VOTE_DISTANCE,
+    state::EpochState,
 };
 
 /// How long a peer is ignored after it sent something that no honest node sends.
 const BAN_US: u64 = 2_000_000;
+/// A peer that has sent nothing for this long after a ping is shown as unresponsive.
+const PING_TIMEOUT_US: u64 = 5_000_000;
 /// A longer round of pings is sped up when round trips jump.
 const MAX_ROUND_MS: u64 = 2_000;
 /// A round trip has jumped if it is twice the previous sample, and exceeds twice the median by this much.
@@ -34,13 +44,13 @@ pub(crate) struct Peer {
     /// `progress` lacked more blocks than votes can supply, and the peer has cast no current vote since.
     pub needs_catch_up: bool,
     /// Whether `progress` was behind this node when it arrived.
-    pub is_lagging: bool,
+    is_lagging: bool,
     pub reported_state: Option<MemberState>,
     pub has_full_history: bool,
     /// The oldest claim that this node has not reached, and when it arrived.
     pub claim: Option<(Progress, u64)>,
     /// When the oldest ping went out that no message has followed.
-    pub silent_since_us: Option<u64>,
+    silent_since_us: Option<u64>,
     /// The lower of the last two samples, so that one stall does not count.
     pub round_trip_us: Option<u64>,
     last_sample_us: Option<u64>,
@@ -49,12 +59,37 @@ pub(crate) struct Peer {
     pub banned_until_us: u64,
     /// The peer has said that it is starting and far behind, so it cannot follow a view or lead.
     pub restoring_until_us: u64,
+
     /// The lowest bank at the peer's site, by its own account.
     pub site: Option<BankId>,
-    /// By `Channel`.
-    pub waste: [Waste; 2],
-    pub throttled_until_us: [u64; 2],
-    pub assembler: Assembler,
+}
+
+impl Peer {
+    /// What this node observes overrides the peer's claim to be well.
+    pub fn get_state(&self, now_us: u64) -> MemberState {
+        match self.reported_state {
+            _ if !self.is_connected => MemberState::Disconnected,
+            _ if self.is_silent(now_us, PING_TIMEOUT_US) || self.is_banned(now_us) => {
+                MemberState::Unresponsive
+            }
+            None => MemberState::Unresponsive,
+            Some(MemberState::Voting | MemberState::Observing) if self.is_lagging => MemberState::Lagging,
+            Some(state) => state,
+        }
+    }
+
+    pub fn is_banned(&self, now_us: u64) -> bool {
+        now_us < self.banned_until_us
+    }
+
+    /// Returns true if the peer is disconnected or far behind, or has ignored a ping for `timeout_us`.
+    pub fn is_unavailable(&self, now_us: u64, timeout_us: u64) -> bool {
+        !self.is_connected || now_us < self.restoring_until_us || self.is_silent(now_us, timeout_us)
+    }
+
+    fn is_silent(&self, now_us: u64, timeout_us: u64) -> bool {
+        self.silent_since_us.is_some_and(|since_us| now_us >= since_us + timeout_us)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -86,13 +121,21 @@ pub(crate) struct Peers {
     pub site: Option<BankId>,
     /// The bytes of all batches that this run has committed.
     pub committed_bytes: u64,
-    /// The channels that have been over their budget of waste during this turn.
-    pub indebted: Vec<(BankId, Channel)>,
     next_ping_us: u64,
+    /// The member without a vote, and the voter.
     last_pinged: [Option<BankId>; 2],
 }
 
+/// Connections, reports and bans.
 impl Peers {
+    pub fn add_peer(&mut self, bank: BankId) {
+        self.by_bank.entry(bank).or_default();
+    }
+
+    pub fn find_peer(&self, bank: BankId) -> Option<&Peer> {
+        self.by_bank.get(&bank)
+    }
+
     /// Returns the peers in turn, starting after `last`.
     pub fn iterate_after(&self, last: Option<BankId>) -> impl Iterator<Item = (BankId, &Peer)> {
         let earlier = self.by_bank.iter().take_while(move |(bank, _)| Some(**bank) <= last);
@@ -101,12 +144,77 @@ impl Peers {
     }
 
     pub fn is_connected(&self, bank: BankId) -> bool {
-        self.by_bank.get(&bank).is_some_and(|peer| peer.is_connected)
+        self.find_peer(bank).is_some_and(|peer| peer.is_connected)
     }
 
+    pub fn get_connected_voters(&self, epoch: &EpochState) -> impl Iterator<Item = &Peer> {
+        epoch.other_voters.iter().filter_map(|bank| self.find_peer(*bank)).filter(|peer| peer.is_connected)
+    }
+
+    /// Returns false if `bank` is not a peer.
+    pub fn record_connection(&mut self, bank: BankId, is_connected: bool) -> bool {
+        let Some(peer) = self.by_bank.get_mut(&bank) else { return false };
+        (peer.is_connected, peer.silent_since_us) = (is_connected, None);
+
+        true
+    }
+
+    /// Returns false if the message is to be dropped, because `sender` is banned or not a peer.
+    pub fn record_message(&mut self, sender: BankId, now_us: u64) -> bool {
+        let Some(peer) = self.by_bank.get_mut(&sender).filter(|peer| !peer.is_banned(now_us)) else {
+            return false;
+        };
+        peer.silent_since_us = None;
+        true
+    }
+
+    /// Returns false if `bank` is not a peer.
+    fn ban_peer(&mut self, bank: BankId, now_us: u64) -> bool {
+        self.by_bank.get_mut(&bank).map(|peer| peer.banned_until_us = now_us + BAN_US).is_some()
+    }
+
+    pub fn record_site(&mut self, sender: BankId, site: Option<BankId>) {
+        self.by_bank.entry(sender).and_modify(|peer| peer.site = site);
+    }
+
+    /// Runs for a vote that is neither stale nor early.
+    pub fn record_current_vote(&mut self, sender: BankId) {
+        self.by_bank.entry(sender).and_modify(|peer| peer.needs_catch_up = false);
+    }
+
+    /// Returns false if `sender` is not a peer.
+    fn record_health_report(&mut self, sender: BankId, state: MemberState, is_full: bool) -> bool {
+        let Some(peer) = self.by_bank.get_mut(&sender) else { return false };
+        (peer.reported_state, peer.has_full_history) = (Some(state), is_full);
+        true
+    }
+
+    fn record_progress(&mut self, sender: BankId, progress: Progress, own: &Progress, is_lagging: bool) {
+        let Some(peer) = self.by_bank.get_mut(&sender) else { return };
+        let height = if progress.epoch < own.epoch { 0 } else { progress.committed_rank.height };
+        peer.needs_catch_up = progress.epoch <= own.epoch
+            && own.committed_rank.height.saturating_sub(height) > MAX_VOTE_DISTANCE;
+        (peer.progress, peer.is_lagging) = (progress, is_lagging);
+    }
+
+    /// Returns true if `claim` has become the oldest claim of `sender` that is ahead of `own`.
+    fn record_claim(&mut self, sender: BankId, claim: Progress, own: &Progress, now_us: u64) -> bool {
+        if claim.is_ahead_of(own)
+            && let Some(peer) = self.by_bank.get_mut(&sender)
+            && !peer.claim.is_some_and(|(earlier, _)| earlier.is_ahead_of(own))
+        {
+            peer.claim = Some((claim, now_us));
+            return true;
+        }
+        false
+    }
+}
+
+/// Pings and round trips.
+impl Peers {
     /// Returns true if `bank` is at this node's site, or there is only one site.
     pub fn is_near(&self, bank: BankId) -> bool {
-        let round_trip_us = self.by_bank.get(&bank).and_then(|peer| peer.min_round_trip_us);
+        let round_trip_us = self.find_peer(bank).and_then(|peer| peer.min_round_trip_us);
         !self.is_wide_area() || round_trip_us.is_some_and(|us| 2 * us < self.distance_us)
     }
 
@@ -114,126 +222,72 @@ impl Peers {
         self.distance_us >= WIDE_AREA_ROUND_TRIP_US
     }
 
-    /// A voter without a sample counts as near.
-    fn compute_median(&self, voters: &[BankId], get_sample: impl Fn(&Peer) -> Option<u64>) -> u64 {
-        let samples = voters.iter().map(|bank| self.by_bank.get(bank).and_then(&get_sample).unwrap_or(0));
-        let mut samples: Vec<u64> = samples.collect();
-        let middle = samples.len() / 2;
-        if samples.is_empty() { 0 } else { *samples.select_nth_unstable(middle).1 }
-    }
-}
-
-impl<S: Store> Replica<S> {
-    pub(crate) fn send_ping(&mut self, bank: BankId) {
-        let now_us = self.now.monotonic_us;
-        if !self.log.is_replay_suspended()
-            && let Some(peer) = self.peers.by_bank.get_mut(&bank)
-        {
-            peer.silent_since_us.get_or_insert(now_us);
-            self.send_to(bank, Message::Ping { id: now_us, progress: self.get_progress() });
-        }
+    /// Returns one voter and one other member once per `interval_ms`, and `None` in between.
+    /// Other members are any number, and must not thin out the pings to the voters.
+    fn poll_pings(&mut self, epoch: &EpochState, interval_ms: u64, now_us: u64) -> Option<Vec<BankId>> {
+        (now_us >= self.next_ping_us).then(|| {
+            self.next_ping_us = now_us + 1000 * interval_ms.max(1);
+            [true, false].into_iter().filter_map(|is_voter| self.select_next_peer(epoch, is_voter)).collect()
+        })
     }
 
-    /// Pings one voter and one other member per interval, and returns when the next is due.
-    pub(crate) fn ping_next_peer(&mut self) -> u64 {
-        if self.now.monotonic_us >= self.peers.next_ping_us {
-            self.peers.next_ping_us =
-                self.now.monotonic_us + 1000 * self.config.settings.ping_interval_ms.max(1);
-            self.review_pending_keys();
-            // Other members are any number, and must not thin out the pings to the voters.
-            self.ping_in_turn(true);
-            self.ping_in_turn(false);
-        }
-        self.peers.next_ping_us
+    fn select_next_peer(&mut self, epoch: &EpochState, is_voter: bool) -> Option<BankId> {
+        let (bank, _) = self
+            .iterate_after(self.last_pinged[usize::from(is_voter)])
+            .find(|(bank, peer)| peer.is_connected && epoch.is_voter(*bank) == is_voter)?;
+        self.last_pinged[usize::from(is_voter)] = Some(bank);
+        Some(bank)
     }
 
-    fn ping_in_turn(&mut self, is_voter: bool) {
-        let next =
-            self.peers.iterate_after(self.peers.last_pinged[usize::from(is_voter)]).find(|(bank, peer)| {
-                peer.is_connected && self.epoch.membership.find_index(*bank).is_some() == is_voter
-            });
-        if let Some((bank, _)) = next {
-            self.peers.last_pinged[usize::from(is_voter)] = Some(bank);
-            self.send_ping(bank);
-        }
+    /// Returns false if `bank` is not a peer.
+    fn record_ping(&mut self, bank: BankId, now_us: u64) -> bool {
+        self.by_bank.get_mut(&bank).map(|peer| peer.silent_since_us.get_or_insert(now_us)).is_some()
     }
 
-    /// `id` is the time at which the ping went out.
-    pub(crate) fn handle_pong(&mut self, sender: BankId, id: u64) {
-        let Some(sample_us) = self.now.monotonic_us.checked_sub(id) else { return };
-        let Some(peer) = self.peers.by_bank.get_mut(&sender).filter(|peer| id > peer.last_pong_id) else {
-            return;
+    /// `id` is the time at which the ping went out. Returns true if the round trip of `sender` has jumped.
+    fn record_pong(&mut self, sender: BankId, id: u64, epoch: &EpochState, now_us: u64) -> bool {
+        let Some(sample_us) = now_us.checked_sub(id) else { return false };
+        let Some(peer) = self.by_bank.get_mut(&sender).filter(|peer| id > peer.last_pong_id) else {
+            return false;
         };
         let select_lower =
             |earlier: Option<u64>| Some(earlier.map_or(sample_us, |earlier| earlier.min(sample_us)));
         peer.last_pong_id = id;
         let has_jumped = peer.last_sample_us.is_none_or(|last_us| sample_us > 2 * last_us)
-            && sample_us > 2 * self.peers.round_trip_us + MIN_JUMP_US;
+            && sample_us > 2 * self.round_trip_us + MIN_JUMP_US;
         peer.round_trip_us = select_lower(peer.last_sample_us.replace(sample_us));
         // The minimum drifts upwards, so that it follows a longer route within a few samples.
         peer.min_round_trip_us =
             select_lower(peer.min_round_trip_us.map(|min_us| min_us + sample_us / 8 + 1));
-        let voters = &self.epoch.other_voters;
-        self.peers.round_trip_us = self.peers.compute_median(voters, |peer| peer.round_trip_us);
-        self.peers.distance_us = self.peers.compute_median(voters, |peer| peer.min_round_trip_us);
-        let samples = voters.iter().filter_map(|bank| self.peers.by_bank.get(bank)?.min_round_trip_us);
-        self.peers.quorum_distance_us =
-            select_reached_value(samples, usize::from(self.epoch.membership.get_fault_bound()) + 1);
-        let lowest_near = self.peers.by_bank.keys().find(|bank| self.peers.is_near(**bank));
-        self.peers.site =
-            lowest_near.filter(|_| self.peers.is_wide_area()).map(|bank| self.config.bank.min(*bank));
-        let round_ms = self.config.settings.ping_interval_ms.saturating_mul(voters.len() as u64);
-        // Only lanes measure the queues between pings.
-        let is_median_slow = round_ms > MAX_ROUND_MS && !self.has_lanes();
-        if has_jumped && is_median_slow && self.find_voter(sender).is_some() {
-            self.send_ping(sender);
-            (0..PINGS_PER_JUMP).for_each(|_| self.ping_in_turn(true));
-        }
+        self.update_distances(epoch);
+        has_jumped
     }
 
-    pub(crate) fn handle_ping(&mut self, sender: BankId, id: u64) {
-        if self.log.is_replay_suspended() {
-            return;
+    /// Returns the voters to ping at once after a jump at `sender`, if a round of pings would take too long.
+    fn select_jump_pings(&mut self, sender: BankId, epoch: &EpochState, interval_ms: u64) -> Vec<BankId> {
+        let round_ms = interval_ms.saturating_mul(epoch.other_voters.len() as u64);
+        if round_ms <= MAX_ROUND_MS || !epoch.is_voter(sender) {
+            return Vec::new();
         }
-        self.send_to(sender, Message::Pong { id, progress: self.get_progress() });
-        if self.peers.is_wide_area() && self.uses_relays() {
-            self.send_to(sender, Message::Site(self.peers.site));
-        }
+        let others = (0..PINGS_PER_JUMP).filter_map(|_| self.select_next_peer(epoch, true));
+        std::iter::once(sender).chain(others).collect()
     }
 
-    pub(crate) fn record_progress(&mut self, sender: BankId, progress: Progress) {
-        let own = self.get_progress();
-        if let Some(peer) = self.peers.by_bank.get_mut(&sender) {
-            let height = if progress.epoch < own.epoch { 0 } else { progress.committed_rank.height };
-            peer.needs_catch_up = progress.epoch <= own.epoch
-                && own.committed_rank.height.saturating_sub(height)
-                    > 2 * crate::ordering::chain::MAX_VIEW_DEPTH as u64;
-            (peer.progress, peer.is_lagging) = (progress, self.health.is_lagging(&progress));
-        }
-        self.record_claim(sender, progress);
+    fn update_distances(&mut self, epoch: &EpochState) {
+        let voters = &epoch.other_voters;
+        self.round_trip_us = self.compute_median(voters, |peer| peer.round_trip_us);
+        self.distance_us = self.compute_median(voters, |peer| peer.min_round_trip_us);
+        let samples = voters.iter().filter_map(|bank| self.find_peer(*bank)?.min_round_trip_us);
+        self.quorum_distance_us = select_reached_value(samples, epoch.get_fault_bound() + 1);
+        let lowest_near = self.by_bank.keys().find(|bank| self.is_near(**bank));
+        self.site = lowest_near.filter(|_| self.is_wide_area()).map(|bank| epoch.own_bank.min(*bank));
     }
 
-    pub(crate) fn record_claim(&mut self, sender: BankId, claim: Progress) {
-        let own = self.get_progress();
-        if claim.is_ahead_of(&own)
-            && let Some(peer) = self.peers.by_bank.get_mut(&sender)
-            && !peer.claim.is_some_and(|(earlier, _)| earlier.is_ahead_of(&own))
-        {
-            peer.claim = Some((claim, self.now.monotonic_us));
-            self.schedule_tick();
-        }
-    }
-
-    pub(crate) fn ban_voters(&mut self, voters: Vec<VoterIndex>, reason: &str) {
-        voters.into_iter().for_each(|voter| self.ban_peer(self.epoch.get_bank(voter), reason));
-    }
-
-    /// Bounds the signature checks that a faulty peer can waste.
-    pub(crate) fn ban_peer(&mut self, bank: BankId, reason: &str) {
-        if let Some(peer) = self.peers.by_bank.get_mut(&bank) {
-            tracing::warn!(peer = %bank, reason, "ignoring a peer for {} ms", BAN_US / 1000);
-            peer.banned_until_us = self.now.monotonic_us + BAN_US;
-            self.count_event("peers_muted");
-        }
+    /// A voter without a sample counts as near.
+    fn compute_median(&self, voters: &[BankId], get_sample: impl Fn(&Peer) -> Option<u64>) -> u64 {
+        let samples = voters.iter().map(|bank| self.find_peer(*bank).and_then(&get_sample).unwrap_or(0));
+        let mut samples: Vec<u64> = samples.collect();
+        let middle = samples.len() / 2;
+        if samples.is_empty() { 0 } else { *samples.select_nth_unstable(middle).1 }
     }
 }

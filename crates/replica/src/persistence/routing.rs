@@ -63,7 +63,9 @@ impl<S: Store> Replica<S> {
             self.add_to_counter("sync_wait_us", sync.duration_us);
             self.count_event("syncs");
         }
-        self.answer_synced_flags(id);
+        for (request_id, record) in self.monitor.take_synced_answers(id) {
+            self.respond(request_id, Response::Flag(Box::new(record)));
+        }
         for request_id in syncs.into_iter().flat_map(|sync| sync.request_ids) {
             self.respond(request_id, Response::NodeStatus(Box::new(self.get_status(self.now))));
         }
@@ -226,7 +228,10 @@ impl<S: Store> Replica<S> {
             Record::Root(certificate) => self.move_detached_root(Verified::assume_verified(certificate))?,
             Record::TableRestored => {}
             Record::MemberProof(proof) => self.recovery.set_closing_member_proof(*proof),
-            Record::Proof(key, proof) => self.restore_logged_proof(key, *proof),
+            Record::Proof(key, proof) => {
+                self.monitor.restore_logged_proof(key, *proof);
+                self.admission.request_governance_check();
+            }
         }
         Ok(())
     }

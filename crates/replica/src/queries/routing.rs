@@ -13,6 +13,7 @@ use crate::{
     Fallible, MarkedBlock, Output, Replica, RequestId, Store, Work,
     data_path::{inline_work::Duty, outbox::build_overload_error},
     message::compute_marker_key,
+    ordering::monitor::RaisedFlag,
     persistence::history::PAGE_BYTES,
 };
 
@@ -97,7 +98,7 @@ impl<S: Store> Replica<S> {
                 return Ok(None);
             }
             Request::RaiseFlag(accusation) => {
-                self.raise_operator_flag(id, *accusation);
+                self.raise_flag(RaisedFlag::from_operator(id, *accusation));
                 return Ok(None);
             }
             Request::GetReceipt { .. }

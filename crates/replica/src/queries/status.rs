@@ -5,7 +5,7 @@ use meridel_types::{
     api::{LocalStatus, NodePhase, NodeStatus, PeerStatus, STARTED_SYNC_COUNTER, SYNC_COUNTER},
 };
 
-use crate::{DuplicateTable, Now, Replica, Store};
+use crate::{DuplicateTable, Now, Replica, Store, peers::health::count_full_copies};
 
 const MAX_LISTED_MOTION_COUNT: usize = 100;
 
@@ -26,7 +26,7 @@ impl<S: Store> Replica<S> {
 
     /// Returns the epoch and the rank of this node's last proposal in the current view, sent or not.
     pub fn find_last_proposal(&self) -> Option<(u64, Rank)> {
-        let ((height, _), _) = self.view.last_proposal?;
+        let (height, _) = self.view.proposer.get_last_key()?;
         Some((self.epoch.membership.get_epoch(), Rank { view: self.view.number, height }))
     }
 
@@ -36,7 +36,7 @@ impl<S: Store> Replica<S> {
             bank,
             is_voter: membership.find_index(bank).is_some(),
             is_connected: peer.is_connected,
-            state: self.get_peer_state(peer, now.monotonic_us),
+            state: peer.get_state(now.monotonic_us),
             round_trip_us: peer.round_trip_us,
             epoch: peer.progress.epoch,
             ledger_size: peer.progress.ledger_size,
@@ -49,12 +49,17 @@ impl<S: Store> Replica<S> {
         let started_sync_count =
             self.counters.get(SYNC_COUNTER).unwrap_or(&0) + u64::from(self.log.has_pending_sync());
         let counters = self.counters.iter().chain([(&STARTED_SYNC_COUNTER, &started_sync_count)]);
+        let own = self.build_own_condition();
+        let [marker_us, item_us] = self.inline_work.find_oldest_us(ledger.is_halted());
+        let batch_us = self.outbox.find_unserved_since_us().filter(|_| !ledger.is_halted());
+        let commit_wait_us =
+            self.health.compute_commit_wait_us(marker_us, [item_us, batch_us], now.monotonic_us);
         NodeStatus {
             chain_id: membership.get_chain_id(),
             bank: self.config.bank,
             is_voter: membership.find_index(self.config.bank).is_some(),
             phase: self.get_phase(),
-            state: self.get_own_state(),
+            state: self.health.get_own_state(&own),
             data_loss_id: self.recovery.get_data_loss_id(),
             epoch: membership.get_epoch(),
             view: self.view.number,
@@ -67,15 +72,15 @@ impl<S: Store> Replica<S> {
             excluded: excluded.map(|record| record.member.bank).collect(),
             decision_positions: ledger.list_decision_positions(MAX_LISTED_MOTION_COUNT),
             ledger_size: ledger.get_size(),
-            missing_entry_count: self.count_history_defects(),
-            full_copy_count: self.count_full_copies(),
+            missing_entry_count: self.storage.get_history().count_defects(self.chain.root.get_ledger().size),
+            full_copy_count: count_full_copies(&own, &self.epoch, &self.peers),
             ledger_time_ms: ledger.get_time_ms(),
             rules_version: ledger.get_rules_version(),
             allowances: ledger.list_allowances(now.unix_ms.max(ledger.get_time_ms())),
             history_root: ledger.get_frontier().compute_root(),
             committed_rank: self.chain.root.get_rank(),
-            commit_age_ms: self.compute_commit_age_us(now.monotonic_us) / 1000,
-            commit_wait_ms: self.compute_commit_wait_us(now.monotonic_us).map(|wait_us| wait_us / 1000),
+            commit_age_ms: self.health.compute_commit_age_us(now.monotonic_us) / 1000,
+            commit_wait_ms: commit_wait_us.map(|wait_us| wait_us / 1000),
             uncommitted_batch_count: uncommitted_items.filter(|item| matches!(item, Item::Batch(_))).count()
                 as u64,
             mempool_count: (self.outbox.get_batch_count()
@@ -85,7 +90,11 @@ impl<S: Store> Replica<S> {
                 + self.carrier.get_byte_count()
                 + self.inline_work.get_byte_count()) as u64,
             local: LocalStatus {
-                clock_offsets_ms: self.list_clock_offsets_ms(),
+                clock_offsets_ms: self.health.get_clocks().list_offsets_ms(
+                    &self.epoch,
+                    &self.peers,
+                    self.now,
+                ),
                 latencies: self.latency.get_histograms().clone(),
                 filter_bytes: self.storage.get_table().get_filter_bytes(),
                 read_marker_count: self.inline_work.count_markers() as u64,

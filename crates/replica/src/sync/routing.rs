@@ -39,7 +39,7 @@ impl<S: Store> Replica<S> {
                 .filter(|(claim, _)| claim.is_ahead_of(&own))
                 .map(|(_, time_us)| time_us),
             deferred_since_us: self.deferred.find_oldest_arrival_us(bank),
-            is_sending: self.is_receiving_from(bank),
+            is_sending: self.inbound.is_receiving_from(bank, self.now.monotonic_us),
             has_entry_request: self.entry_transfer.is_awaiting(bank),
         });
         PeerViews(views.collect())
@@ -124,7 +124,11 @@ impl<S: Store> Replica<S> {
                     self.detect_data_loss(Some(&certificate))?;
                     self.append_record(&Record::Root(certificate.to_arc()))?;
                     self.count_event("moved_roots");
-                    self.credit_skipped_traffic(skipped_bytes);
+                    self.outputs.extend(self.inbound.credit_skipped_traffic(
+                        &self.epoch.other_voters,
+                        skipped_bytes,
+                        self.now.monotonic_us,
+                    ));
                     self.move_detached_root(certificate)?;
                 }
                 Ok(None) => {}
@@ -232,7 +236,7 @@ impl<S: Store> Replica<S> {
         let (base_timeout_us, now_us) = (self.compute_base_timeout_us(), self.now.monotonic_us);
         if self.page_repair.accept_response(sender, range, bytes, base_timeout_us, now_us) {
             self.storage.get_history_mut().supply_stored_bytes(range, bytes);
-            self.refund_peer(sender, Channel::Payload, bytes.len().min(range.length as usize));
+            self.inbound.refund_message(sender, Channel::Payload, bytes.len().min(range.length as usize));
         }
     }
 

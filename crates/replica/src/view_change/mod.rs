@@ -9,5 +9,5 @@ mod lateness;
 pub(crate) mod pacemaker;
 mod routing;
 mod silence;
-mod timeouts;
+pub(crate) mod timeouts;
 mod timers;

@@ -1,16 +1,19 @@
-//! Passes the replica's events and measurements to the pacemaker, and carries out its actions.
+//! Passes the replica's events and measurements to the pacemaker and the timeouts, and carries out their actions.
+
+use std::sync::Arc;
 
 use meridel_consensus::Fence;
-use meridel_types::{BankId, Rank, TimeoutCertificate, Verified};
+use meridel_types::{BankId, Rank, TimeoutCertificate, TimeoutStatement, Verified};
 
 use super::{
     context::{Leaders, ViewContext},
     handover::Grant,
-    pacemaker::{PendingVote, ViewAction},
+    pacemaker::{PendingVote, RequestContext, ViewAction},
     silence::SilenceAction,
+    timeouts::find_collector,
 };
 use crate::{
-    Fallible, Message, Replica, Store,
+    Fallible, Message, Progress, Replica, Store, Timeout,
     data_path::inline_work::InlineWork,
     ordering::chain::get_block_key,
     peers::Peers,
@@ -35,18 +38,15 @@ impl Leaders for KnownLeaders<'_> {
     }
 
     fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool {
-        let Some(peer) = self.peers.by_bank.get(&bank) else { return false };
+        let Some(peer) = self.peers.find_peer(bank) else { return false };
         // With more than f proofs waiting, skipping the accused could skip every leader.
         let has_pending_proof = self.inline_work.has_proof(bank)
-            && self.inline_work.get_proof_count() <= self.epoch.membership.get_fault_bound().into();
-        has_pending_proof
-            || !peer.is_connected
-            || self.now_us < peer.restoring_until_us
-            || peer.silent_since_us.is_some_and(|since_us| self.now_us >= since_us + timeout_us)
+            && self.inline_work.get_proof_count() <= self.epoch.get_fault_bound();
+        has_pending_proof || peer.is_unavailable(self.now_us, timeout_us)
     }
 
     fn get_round_trip_us(&self, bank: BankId) -> u64 {
-        self.peers.by_bank.get(&bank).and_then(|peer| peer.round_trip_us).unwrap_or(0)
+        self.peers.find_peer(bank).and_then(|peer| peer.round_trip_us).unwrap_or(0)
     }
 }
 
@@ -66,9 +66,9 @@ impl<S: Store> Replica<S> {
             is_certified: self.epoch.highest.as_ref().is_some_and(|highest| highest.header.view == view),
             is_root_in_view,
             has_commit: is_root_in_view && self.chain.commit.is_some(),
-            has_pending_block: self.chain.get_blocks().any(|block| block.proposal.header.view == view),
+            has_pending_block: self.chain.find_oldest_block(view).is_some(),
             is_following: self.is_following(),
-            can_lead: self.can_lead(),
+            can_lead: self.view.can_lead(&self.epoch, &self.chain),
             is_slow_leader: self.view.speeds.is_leader_slow(),
             has_timed_out: self.epoch.signer.has_timed_out(),
             has_waiting_work: self.has_waiting_work(),
@@ -79,7 +79,7 @@ impl<S: Store> Replica<S> {
             committed_bytes: self.peers.committed_bytes,
             block_interval_us: self.choose_block_interval_us(),
             prepare_us: self.pacing.get_prepare_us(),
-            resend_interval_us: self.compute_resend_interval_us(),
+            resend_interval_us: self.epoch.compute_resend_interval_us(),
             term_us: 1000 * self.config.settings.leader_term_ms,
         }
     }
@@ -109,19 +109,9 @@ impl<S: Store> Replica<S> {
         self.compute_base_timeout_us() * self.pacemaker.get_commit_backoff_factor()
     }
 
-    /// Returns the interval at which a message to all voters is repeated.
-    pub(crate) fn compute_resend_interval_us(&self) -> u64 {
-        1000 * self.epoch.membership.get_voter_count().max(100) as u64
-    }
-
     /// Returns the interval at which inline work is sent to the leader again.
     pub(crate) fn compute_forward_interval_us(&self) -> u64 {
         self.pacemaker.compute_forward_interval_us(&self.build_view_context())
-    }
-
-    pub(crate) fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool {
-        let Self { epoch, peers, inline_work, now, .. } = self;
-        KnownLeaders { epoch, peers, inline_work, now_us: now.monotonic_us }.is_suspected(bank, timeout_us)
     }
 
     /// Runs for the first cut of `view`, even if this node has just left that view.
@@ -139,7 +129,7 @@ impl<S: Store> Replica<S> {
 
     /// Runs after a commit in the current view.
     pub(crate) fn restart_view_timer(&mut self) {
-        let oldest = self.chain.get_blocks().find(|block| block.proposal.header.view == self.view.number);
+        let oldest = self.chain.find_oldest_block(self.view.number);
         let oldest_us =
             oldest.map(|block| block.received_us).or(self.pulls.find_oldest_cut_us(self.view.number));
         self.pacemaker.record_commit(&self.build_view_context(), oldest_us);
@@ -202,38 +192,15 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// A report that is ahead of this node is dropped. Its sender repeats it.
-    pub(crate) fn handle_leader_report(&mut self, sender: BankId, view: u64) {
-        if self.find_voter(sender).is_some() && view == self.view.number {
-            self.pacemaker.record_leader_report(sender, self.now.monotonic_us);
-            self.due.view_review = true;
-        }
-    }
-
-    pub(crate) fn handle_complaint(&mut self, sender: BankId, through_view: u64) {
-        if self.find_voter(sender).is_some() && through_view >= self.view.number {
-            self.pacemaker.record_complaint(sender, through_view, self.now.monotonic_us);
-            self.due.view_review = true;
-        }
-    }
-
-    pub(crate) fn handle_handover_request(&mut self, sender: BankId, fence: u64) {
-        if self.find_voter(sender).is_none() {
-            if fence == self.view.number && !self.has_lanes() {
-                self.pacemaker.record_observer_request(self.now.monotonic_us);
-            }
-        } else if (self.view.number..=self.view.number + 1).contains(&fence) {
-            self.pacemaker.record_handover_request(sender, fence);
-            self.due.view_review = true;
-        }
-    }
-
-    pub(crate) fn handle_handover_grant(&mut self, sender: BankId, requester: BankId, through_view: u64) {
-        let is_voter = |bank| self.find_voter(bank).is_some();
-        if is_voter(sender) && is_voter(requester) && through_view >= self.view.number {
-            self.pacemaker.record_handover_grant(sender, Grant { requester, through_view });
-            self.due.view_review = true;
-        }
+    /// `message` is a complaint, a leader report, or a request or a grant of a handover.
+    pub(crate) fn handle_view_request(&mut self, sender: BankId, message: &Message) {
+        let context = RequestContext {
+            now_us: self.now.monotonic_us,
+            view: self.view.number,
+            has_lanes: self.has_lanes(),
+        };
+        let is_voter = |bank| self.epoch.is_voter(bank);
+        self.due.view_review |= self.pacemaker.handle_request(&context, sender, message, is_voter);
     }
 
     pub(crate) fn review_view(&mut self) -> Fallible {
@@ -281,13 +248,17 @@ impl<S: Store> Replica<S> {
         self.pacemaker.delay_timeout(&context, vote.unwrap_or_default(), signer.get_commit_height())
     }
 
-    pub(super) fn is_view_abandoned(&self) -> bool {
-        let voters = self.epoch.timeouts.collect_voters(self.view.number);
-        let banks = voters.iter().map(|voter| self.epoch.get_bank(voter));
+    fn is_view_abandoned(&self) -> bool {
+        let banks = self
+            .epoch
+            .timeouts
+            .list_voters(self.view.number)
+            .into_iter()
+            .map(|voter| self.epoch.get_bank(voter));
         self.pacemaker.is_view_abandoned(&self.build_view_context(), banks)
     }
 
-    pub(super) fn send_complaint(&mut self) {
+    fn send_complaint(&mut self) {
         let context = self.build_view_context();
         let Self { pacemaker, epoch, peers, inline_work, .. } = self;
         let leaders = KnownLeaders { epoch, peers, inline_work, now_us: context.now_us };
@@ -348,14 +319,14 @@ impl<S: Store> Replica<S> {
         let block_budget = self.view.block_budget.build_successor();
         // If only a backlog has ended the view, smaller blocks would end the next one too.
         let had_timely_blocks = !self.pacemaker.has_commit_timer_expired()
-            && self.compute_commit_age_us(context.now_us) < context.base_timeout_us;
+            && self.health.compute_commit_age_us(context.now_us) < context.base_timeout_us;
         self.reset_view();
         self.view.follows_timely_view = !self.pacemaker.follows_failed_view();
         if self.view.follows_timely_view || had_timely_blocks {
             self.view.block_budget = block_budget;
         }
-        self.epoch.tally.prune_below(self.compute_tally_floor());
-        self.epoch.timeouts.prune_below(self.view.number);
+        self.epoch.tally.prune_below(self.view.build_vote_window(&self.chain).compute_floor());
+        self.epoch.timeouts.start_view(self.view.number);
         self.start_view();
     }
 
@@ -366,9 +337,106 @@ impl<S: Store> Replica<S> {
 
     fn start_view(&mut self) {
         tracing::debug!(epoch = self.epoch.membership.get_epoch(), view = self.view.number, leader = %self.view.leader, "entered a view");
-        self.release_leader_throttle();
+        self.outputs.extend(self.inbound.release_leader(self.view.leader, self.now.monotonic_us));
         self.pacemaker.start_view(&self.build_view_context());
         self.enter_data_path_view();
         (self.due.deferred_retry, self.due.view_review, self.due.prepare_votes) = (true, true, true);
+    }
+}
+
+/// Timeouts and their certificates.
+impl<S: Store> Replica<S> {
+    fn find_timeout_collector(&self, view: u64) -> BankId {
+        let Self { epoch, peers, inline_work, now, .. } = self;
+        let leaders = KnownLeaders { epoch, peers, inline_work, now_us: now.monotonic_us };
+        find_collector(&self.build_view_context(), &leaders, view, epoch.membership.get_voter_count())
+    }
+
+    fn send_timeout(&mut self) {
+        let Some(timeout) = self.epoch.timeouts.sign_due_timeout(&self.epoch.signer, self.now.monotonic_us)
+        else {
+            return;
+        };
+        let context = self.build_view_context();
+        let collector =
+            self.epoch.timeouts.needs_collector(&context).then(|| self.find_timeout_collector(context.view));
+        let recipients = self.epoch.timeouts.select_recipients(&context, collector, &self.epoch.other_voters);
+        // A voter of another block answers this vote, which exposes a leader that split the voters.
+        if let Some(vote) = self.view.unpublished_vote.take()
+            && vote.statement.get_rank() > self.chain.root.get_rank()
+        {
+            let others = recipients.iter().copied().filter(|bank| *bank != self.view.leader);
+            self.send_message(others.collect(), Message::Vote(Box::new(vote)));
+        }
+        self.send_message(recipients, Message::Timeout(timeout));
+        self.handle_timeout(self.config.bank, &timeout);
+    }
+
+    pub(crate) fn handle_timeout(&mut self, sender: BankId, timeout: &Timeout) {
+        let Some(voter) = self.epoch.membership.find_index(sender) else { return };
+        let fault_bound = self.epoch.membership.get_fault_bound();
+        self.due.view_review |=
+            self.epoch.timeouts.record_timeout(voter, timeout, self.view.number, fault_bound);
+        let TimeoutStatement { epoch, view, highest_rank } = timeout.statement;
+        self.record_claim(sender, Progress { epoch, view, highest_rank, ..Progress::default() });
+    }
+
+    /// Enters the next view if the collected timeouts allow it.
+    fn build_timeout_certificate(&mut self) -> Fallible {
+        let highest_rank = self.epoch.signer.get_highest().get_rank();
+        match self.epoch.timeouts.build_certificate(&self.epoch.membership, highest_rank) {
+            Ok(Some(certificate)) => {
+                self.adopt_timeout_certificate(&certificate)?;
+                if self.is_leader() {
+                    self.send_complaint();
+                }
+                let will_propose = self.is_leader()
+                    && self.view.can_lead(&self.epoch, &self.chain)
+                    && !self.is_view_abandoned();
+                if self.uses_relays()
+                    && !will_propose
+                    && self.find_timeout_collector(certificate.view) == self.config.bank
+                {
+                    self.send_to_voters(Message::TimeoutCertificate(certificate.to_arc()));
+                    self.count_event("sent_view_openers");
+                }
+            }
+            Ok(None) => {}
+            Err(voters) => {
+                self.ban_voters(voters, "invalid timeout");
+                self.due.view_review = true;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_timeout_certificate(
+        &mut self,
+        sender: BankId,
+        certificate: &Arc<TimeoutCertificate>,
+    ) -> Fallible {
+        if !self.epoch.is_usable_timeout_certificate(certificate, self.view.number) {
+            let (epoch, view) = (certificate.epoch, certificate.view.saturating_add(1));
+            self.record_claim(sender, Progress { epoch, view, ..Progress::default() });
+            return Ok(());
+        }
+        match self.epoch.membership.verify_timeout_certificate(certificate) {
+            Ok(certificate) => self.adopt_timeout_certificate(&certificate)?,
+            Err(error) => self.ban_peer(sender, &error.message),
+        }
+        Ok(())
+    }
+
+    /// Enters the view after that of `certificate`, if this node holds the block of its highest rank.
+    pub(crate) fn adopt_timeout_certificate(
+        &mut self,
+        certificate: &Verified<TimeoutCertificate>,
+    ) -> Fallible {
+        if self.epoch.is_usable_timeout_certificate(certificate, self.view.number) {
+            self.append_record(&Record::TimeoutCertificate(certificate.to_arc()))?;
+            self.epoch.adopt_timeouts(certificate);
+            self.follow_view(Some(certificate));
+        }
+        Ok(())
     }
 }

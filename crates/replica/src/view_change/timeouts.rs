@@ -1,131 +1,159 @@
 //! Sends and collects the timeouts that open the next view.
 //!
-//! In a large cluster they go to one collector first, and to every voter only if the view outlasts that.
+//! With relays they go to one collector first, and to every voter only if the view outlasts that.
 
-use std::sync::Arc;
+use meridel_consensus::{Signer, TimeoutTally};
+use meridel_types::{BankId, Membership, Rank, TimeoutCertificate, Verified, VoterIndex};
 
-use meridel_types::{BankId, TimeoutCertificate, Verified};
+use super::context::{Leaders, ViewContext};
+use crate::Timeout;
 
-use crate::{Fallible, Message, Progress, Replica, Store, Timeout, persistence::records::Record};
+/// The timeouts of one epoch.
+#[derive(Debug, Default)]
+pub(crate) struct Timeouts {
+    tally: TimeoutTally,
+    /// When to repeat this node's timeout in the current view, once it has been sent.
+    next_send_us: Option<u64>,
+}
 
-impl<S: Store> Replica<S> {
-    /// Returns the first of the next leaders that this node does not suspect.
-    fn find_timeout_collector(&self, view: u64) -> BankId {
-        let timeout_us = self.compute_base_timeout_us();
-        let next_views = view + 1..=view + self.epoch.membership.get_voter_count() as u64;
-        let mut leaders = next_views.map(|view| self.epoch.find_leader(view));
-        leaders.find(|leader| !self.is_suspected(*leader, timeout_us)).unwrap_or(self.config.bank)
+/// Returns the first of the `voter_count` leaders after `view` that this node does not suspect.
+pub(super) fn find_collector(
+    context: &ViewContext,
+    leaders: &impl Leaders,
+    view: u64,
+    voter_count: usize,
+) -> BankId {
+    let mut next_leaders = (view + 1..=view + voter_count as u64).map(|view| leaders.find_leader(view));
+    next_leaders
+        .find(|leader| !leaders.is_suspected(*leader, context.base_timeout_us))
+        .unwrap_or(context.own_bank)
+}
+
+impl Timeouts {
+    pub fn has_timeouts(&self) -> bool {
+        self.tally.has_timeouts()
     }
 
-    pub(crate) fn send_timeout(&mut self) {
-        let now_us = self.now.monotonic_us;
-        if self.view.next_timeout_us.is_some_and(|next_us| now_us < next_us)
-            || !self.epoch.signer.has_timed_out()
-        {
-            return;
-        }
-        let Ok((statement, signature)) = self.epoch.signer.sign_timeout() else { return };
-        let (mut recipients, mut delay_us) =
-            (self.epoch.other_voters.clone(), 2 * self.compute_resend_interval_us());
-        if self.uses_relays() && self.view.next_timeout_us.is_none() {
-            let collector = self.find_timeout_collector(self.view.number);
-            recipients.retain(|bank| *bank == collector);
-            delay_us = self.compute_base_timeout_us();
-        }
-        self.view.next_timeout_us = Some(now_us + delay_us);
-        // A voter of another block answers this vote, which exposes a leader that split the voters.
-        if let Some(vote) = self.view.unpublished_vote.take()
-            && vote.statement.get_rank() > self.chain.root.get_rank()
-        {
-            let others = recipients.iter().copied().filter(|bank| *bank != self.view.leader);
-            self.send_message(others.collect(), Message::Vote(Box::new(vote)));
-        }
-        let timeout = Timeout { statement, signature };
-        self.send_message(recipients, Message::Timeout(timeout));
-        self.handle_timeout(self.config.bank, &timeout);
+    pub(super) fn start_view(&mut self, view: u64) {
+        self.tally.prune_below(view);
+        self.next_send_us = None;
     }
 
-    pub(crate) fn handle_timeout(&mut self, sender: BankId, timeout: &Timeout) {
-        let Some(voter) = self.epoch.membership.find_index(sender) else { return };
-        let statement = timeout.statement;
+    /// Returns this node's timeout if it is due and `signer` allows it.
+    pub(super) fn sign_due_timeout(&self, signer: &Signer, now_us: u64) -> Option<Timeout> {
+        if self.next_send_us.is_some_and(|next_us| now_us < next_us) || !signer.has_timed_out() {
+            return None;
+        }
+        signer.sign_timeout().ok().map(|(statement, signature)| Timeout { statement, signature })
+    }
+
+    /// Returns true if this node's next timeout goes only to a collector.
+    pub(super) fn needs_collector(&self, context: &ViewContext) -> bool {
+        context.uses_relays && self.next_send_us.is_none()
+    }
+
+    /// Returns those of `other_voters` that get this node's timeout now, and schedules its repetition.
+    pub(super) fn select_recipients(
+        &mut self,
+        context: &ViewContext,
+        collector: Option<BankId>,
+        other_voters: &[BankId],
+    ) -> Vec<BankId> {
+        let delay_us =
+            if collector.is_some() { context.base_timeout_us } else { 2 * context.resend_interval_us };
+        self.next_send_us = Some(context.now_us + delay_us);
+        other_voters
+            .iter()
+            .copied()
+            .filter(|bank| collector.is_none_or(|collector| *bank == collector))
+            .collect()
+    }
+
+    /// Returns false if `timeout` is for a view before `view`, or too far after it.
+    pub(super) fn record_timeout(
+        &mut self,
+        voter: VoterIndex,
+        timeout: &Timeout,
+        view: u64,
+        fault_bound: u16,
+    ) -> bool {
         // Voters skip up to f suspected leaders in quick succession.
-        let max_view = self.view.number + u64::from(self.epoch.membership.get_fault_bound()) + 2;
-        if (self.view.number..=max_view).contains(&statement.view) {
-            self.epoch.timeouts.record_timeout(voter, statement, timeout.signature);
-            self.due.view_review = true;
+        let is_current = (view..=view + u64::from(fault_bound) + 2).contains(&timeout.statement.view);
+        if is_current {
+            self.tally.record_timeout(voter, timeout.statement, timeout.signature);
         }
-        let claim = Progress {
-            epoch: statement.epoch,
-            view: statement.view,
-            highest_rank: statement.highest_rank,
-            ..Progress::default()
-        };
-        self.record_claim(sender, claim);
+        is_current
     }
 
-    /// Enters the next view if the collected timeouts allow it.
-    pub(crate) fn build_timeout_certificate(&mut self) -> Fallible {
-        let highest_rank = self.epoch.signer.get_highest().get_rank();
-        match self.epoch.timeouts.build_certificate(&self.epoch.membership, highest_rank) {
-            Ok(Some(certificate)) => {
-                self.adopt_timeout_certificate(&certificate)?;
-                if self.is_leader() {
-                    self.send_complaint();
-                }
-                let will_propose = self.is_leader() && self.can_lead() && !self.is_view_abandoned();
-                if self.uses_relays()
-                    && !will_propose
-                    && self.find_timeout_collector(certificate.view) == self.config.bank
-                {
-                    self.send_to_voters(Message::TimeoutCertificate(certificate.to_arc()));
-                    self.count_event("sent_view_openers");
-                }
-            }
-            Ok(None) => {}
-            Err(voters) => {
-                self.ban_voters(voters, "invalid timeout");
-                self.due.view_review = true;
-            }
-        }
-        Ok(())
+    /// Returns the voters that claim to have timed out in `view` or later.
+    pub(super) fn list_voters(&self, view: u64) -> Vec<VoterIndex> {
+        self.tally.collect_voters(view).iter().collect()
     }
 
-    pub(crate) fn handle_timeout_certificate(
+    /// See [`TimeoutTally::build_certificate`].
+    pub(super) fn build_certificate(
         &mut self,
-        sender: BankId,
-        timeout_certificate: &Arc<TimeoutCertificate>,
-    ) -> Fallible {
-        if !self.is_usable_timeout_certificate(timeout_certificate) {
-            let (epoch, view) = (timeout_certificate.epoch, timeout_certificate.view.saturating_add(1));
-            self.record_claim(sender, Progress { epoch, view, ..Progress::default() });
-            return Ok(());
+        membership: &Membership,
+        highest_rank: Rank,
+    ) -> Result<Option<Verified<TimeoutCertificate>>, Vec<VoterIndex>> {
+        self.tally.build_certificate(membership, highest_rank)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        testing::{Fixture, get_bank},
+        view_change::context::testing::{BASE_TIMEOUT_US, Suspects, VOTER_COUNT, build_context},
+    };
+
+    #[test]
+    fn the_collector_is_the_next_unsuspected_leader() {
+        let cases: [(&[usize], usize); 3] = [(&[], 2), (&[2, 3, 5], 4), (&[0, 1, 2, 3, 4, 5, 6], 6)];
+        for (suspects, expected) in cases {
+            let collector =
+                find_collector(&build_context(1, 0), &Suspects(suspects.to_vec()), 1, VOTER_COUNT);
+            assert_eq!(collector, get_bank(expected), "{suspects:?}");
         }
-        match self.epoch.membership.verify_timeout_certificate(timeout_certificate) {
-            Ok(timeout_certificate) => self.adopt_timeout_certificate(&timeout_certificate)?,
-            Err(error) => self.ban_peer(sender, &error.message),
-        }
-        Ok(())
     }
 
-    /// Enters the view after that of `certificate`, if this node holds the block of its highest rank.
-    pub(crate) fn adopt_timeout_certificate(
-        &mut self,
-        certificate: &Verified<TimeoutCertificate>,
-    ) -> Fallible {
-        if self.is_usable_timeout_certificate(certificate) {
-            self.append_record(&Record::TimeoutCertificate(certificate.to_arc()))?;
-            for voter in certificate.groups.iter().flat_map(|(_, votes)| votes.signers.iter()) {
-                self.epoch.witnesses[usize::from(voter)].timeouts = Some(certificate.to_arc());
+    #[test]
+    fn a_durable_timeout_goes_to_the_collector_and_then_to_every_voter() {
+        // With or without relays: each time, and the number of recipients then.
+        for (uses_relays, steps) in [
+            (false, [(0, Some(3)), (199_999, None), (200_000, Some(3))]),
+            (true, [(0, Some(1)), (BASE_TIMEOUT_US - 1, None), (BASE_TIMEOUT_US, Some(3))]),
+        ] {
+            let (mut epoch, mut timeouts) = (Fixture::new(4, 1).epoch, Timeouts::default());
+            epoch.signer.set_fence();
+            epoch.signer.begin_timeout(0);
+            assert!(timeouts.sign_due_timeout(&epoch.signer, 0).is_none());
+            epoch.signer.confirm_durable(epoch.signer.get_state());
+            for (now_us, expected_count) in steps {
+                let context = ViewContext { uses_relays, ..build_context(0, now_us) };
+                let collector = timeouts.needs_collector(&context).then(|| get_bank(2));
+                let recipient_count = timeouts
+                    .sign_due_timeout(&epoch.signer, now_us)
+                    .map(|_| timeouts.select_recipients(&context, collector, &epoch.other_voters).len());
+                assert_eq!(recipient_count, expected_count, "{uses_relays} at {now_us}");
             }
-            self.epoch.signer.adopt_timeouts(certificate);
-            self.follow_view(Some(certificate));
         }
-        Ok(())
     }
 
-    pub(crate) fn is_usable_timeout_certificate(&self, certificate: &TimeoutCertificate) -> bool {
-        certificate.epoch == self.epoch.membership.get_epoch()
-            && certificate.view >= self.view.number
-            && certificate.get_highest_rank() <= self.epoch.signer.get_highest().get_rank()
+    #[test]
+    fn timeouts_count_from_the_current_view_to_a_few_later_ones() {
+        let fixture = Fixture::new(4, 1);
+        for (view, expected) in [(4, None), (5, Some(5)), (8, Some(8)), (9, None)] {
+            let mut timeouts = Timeouts::default();
+            for index in 0..3 {
+                let voter = fixture.epoch.membership.find_index(get_bank(index)).unwrap();
+                timeouts.record_timeout(voter, &fixture.sign_timeout(index, view, Rank::default()), 5, 1);
+            }
+            let certificate = timeouts.build_certificate(&fixture.epoch.membership, Rank::default()).unwrap();
+            assert_eq!(certificate.map(|certificate| certificate.view), expected);
+            timeouts.start_view(9);
+            assert!(!timeouts.has_timeouts());
+        }
     }
 }

@@ -47,8 +47,10 @@ impl<S: Store> Replica<S> {
             if !self.outbox.has_backlog(class) {
                 continue;
             }
-            let (routes, peers) =
-                (self.list_routes(class, &context), KnownPeers::new(&self.epoch, &self.peers, now_us));
+            let (routes, peers) = (
+                self.list_routes(class, &context),
+                KnownPeers::new(&self.epoch, &self.peers, &self.inbound, now_us),
+            );
             let mut handoff_count = 0;
             for (carrier, batch) in self.outbox.place_batches(class, routes, now_us) {
                 if self.staging.needs_offer(&batch, &context) {
@@ -77,7 +79,7 @@ impl<S: Store> Replica<S> {
 
     fn list_routes(&mut self, class: SizeClass, context: &Context) -> Vec<Route> {
         let now_us = context.timing.now_us;
-        let peers = KnownPeers::new(&self.epoch, &self.peers, now_us);
+        let peers = KnownPeers::new(&self.epoch, &self.peers, &self.inbound, now_us);
         if !context.has_lanes {
             let block_bytes = self.config.settings.target_block_bytes as u64;
             let build_route = || self.outbox.build_leader_route(context.leader, class, block_bytes, now_us);
@@ -131,7 +133,7 @@ impl<S: Store> Replica<S> {
             is_own_lane_named: self.chain.get_blocks().any(is_named),
         };
         let checker = ItemChecker::new(&self.chain.ledger, self.storage.get_table(), self.now.unix_ms);
-        let peers = KnownPeers::new(&self.epoch, &self.peers, now_us);
+        let peers = KnownPeers::new(&self.epoch, &self.peers, &self.inbound, now_us);
         let Self { outbox, lanes, staging, inline_work, .. } = self;
         let work = WaitingWork { outbox, lanes, staging, inline_work };
         let (waits, actions) = self.view.waits.review_work(work, &checker, &peers, &input)?;

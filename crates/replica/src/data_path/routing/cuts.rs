@@ -15,7 +15,7 @@ use crate::{
     },
     execution::{AssembledBlock, BlockInput, JobPurpose},
     ordering::chain::{
-        BlockKey, BlockLanes, MAX_VIEW_DEPTH, compute_block_key, get_block_key, get_parent_key,
+        BlockKey, BlockLanes, MAX_VOTE_DISTANCE, compute_block_key, get_block_key, get_parent_key,
     },
     queries::latency::BlockEvent,
     replica::Disposition,
@@ -36,8 +36,8 @@ impl<S: Store> Replica<S> {
             return Ok(Disposition::Done);
         }
         let is_early = match proposal.justification {
-            Some(_) => !self.can_attach_block(proposal),
-            None => header.view > self.view.number || header.height > root_height + 2 * MAX_VIEW_DEPTH as u64,
+            Some(_) => !self.chain.can_attach_block(proposal),
+            None => header.view > self.view.number || header.height > root_height + MAX_VOTE_DISTANCE,
         };
         if is_early {
             return Ok(Disposition::Deferred);
@@ -45,11 +45,11 @@ impl<S: Store> Replica<S> {
         let Ok(justification) = self.adopt_justification(sender, proposal)? else {
             return Ok(Disposition::Done);
         };
-        if !cut.is_bounded(&self.lanes) || !self.has_leader_signature(proposal) {
+        if !cut.is_bounded(&self.lanes) || !self.epoch.has_leader_signature(proposal) {
             self.ban_peer(sender, "the cut is too large, or does not match its signature");
             return Ok(Disposition::Done);
         }
-        self.record_leader_statement(proposal);
+        self.epoch.record_leader_statement(proposal);
         self.lanes.record_cut(&cut.ranges);
         self.previews.drop_waiting();
         if justification.is_some() {
@@ -64,7 +64,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn can_attach_cut(&self, cut: &Cut) -> bool {
-        self.can_attach_header(&cut.proposal.header, cut.is_empty())
+        self.chain.can_attach_header(&cut.proposal.header, cut.is_empty())
     }
 
     /// Returns false if neither a complete cut nor a preview can execute yet.
@@ -256,7 +256,7 @@ impl<S: Store> Replica<S> {
         if matches!(message, Message::PullResponse(_) | Message::Proposal(_))
             && self.pulls.record_response(sender)
         {
-            self.refund_peer(sender, Channel::Payload, message.compute_encoded_length());
+            self.inbound.refund_message(sender, Channel::Payload, message.compute_encoded_length());
         }
     }
 }

@@ -80,12 +80,21 @@ impl<S: Store> Replica<S> {
             self.outbox.record_large_lane_growth(sender, new_bytes as u64);
             let unused_bytes = data.bytes.len() - new_bytes + dropped_bytes as usize;
             let is_withdrawal = had_unused_batch && dropped_bytes > 0 && !self.withdrawals.try_excuse(sender);
-            if !is_withdrawal && self.exempt_interruption(sender, Channel::Control, unused_bytes) {
+            if !is_withdrawal
+                && self.inbound.exempt_interruption(
+                    sender,
+                    Channel::Control,
+                    unused_bytes,
+                    self.now.monotonic_us,
+                )
+            {
                 (refunded_bytes, dropped_bytes) = (data.bytes.len(), 0);
             }
         }
-        self.refund_bytes(sender, Channel::Control, refunded_bytes);
-        self.charge_waste(sender, dropped_bytes);
+        self.inbound.refund_bytes(sender, Channel::Control, refunded_bytes);
+        if dropped_bytes > 0 {
+            self.charge_peer(sender, Channel::Control, dropped_bytes as usize);
+        }
     }
 
     pub(crate) fn handle_acknowledgments(&mut self, sender: BankId, acknowledgments: &Acknowledgments) {
@@ -106,22 +115,32 @@ impl<S: Store> Replica<S> {
         if let Some(owner) = self.find_voter(sender).filter(|_| self.takes_lane_data())
             && self.lanes.receive_reference(owner, reference, self.now.monotonic_us)
         {
-            self.refund_peer(sender, Channel::Control, SHORT_MESSAGE_BYTES);
+            self.inbound.refund_message(sender, Channel::Control, SHORT_MESSAGE_BYTES);
         }
     }
 
     pub(crate) fn handle_chunk_request(&mut self, sender: BankId, request: &ChunkRequest) {
         let timing = self.get_timing();
         if self.find_voter(sender).is_some() && self.forwarding.handle_request(sender, request, &timing) {
-            self.refund_peer(sender, Channel::Control, SHORT_MESSAGE_BYTES);
+            self.inbound.refund_message(sender, Channel::Control, SHORT_MESSAGE_BYTES);
         }
     }
 
     pub(crate) fn handle_chunks(&mut self, sender: BankId, chunks: &Chunks) {
         match self.forwarding.handle_chunks(sender, chunks, self.now.monotonic_us) {
             // A replaced source still has a window in flight.
-            Ok(0) if !self.exempt_interruption(sender, Channel::Payload, chunks.bytes.len()) => {}
-            Ok(_) => self.refund_peer(sender, Channel::Payload, chunks.bytes.len() + SHORT_MESSAGE_BYTES),
+            Ok(0)
+                if !self.inbound.exempt_interruption(
+                    sender,
+                    Channel::Payload,
+                    chunks.bytes.len(),
+                    self.now.monotonic_us,
+                ) => {}
+            Ok(_) => self.inbound.refund_message(
+                sender,
+                Channel::Payload,
+                chunks.bytes.len() + SHORT_MESSAGE_BYTES,
+            ),
             Err(ForgedChunks) => self.ban_peer(sender, "chunks do not match the hash of their batch"),
         }
     }
@@ -182,7 +201,8 @@ impl<S: Store> Replica<S> {
     pub(crate) fn finish_verification(&mut self, result: VerificationResult) {
         for (owner, byte_count) in self.lanes.finish_job(result, self.now.monotonic_us) {
             self.count_event("invalid_lane_data");
-            self.charge_waste(self.epoch.get_bank(owner as _), byte_count + REJECTION_COST_BYTES);
+            let cost_bytes = (byte_count + REJECTION_COST_BYTES) as usize;
+            self.charge_peer(self.epoch.get_bank(owner as _), Channel::Control, cost_bytes);
         }
         self.schedule_acknowledgments();
     }
@@ -203,7 +223,7 @@ impl<S: Store> Replica<S> {
                 self.pacing.get_prober_mut().poll_probe(has_work, &self.epoch.other_voters, &context.timing);
             self.perform_data_path_actions(probe);
         }
-        let peers = KnownPeers::new(&self.epoch, &self.peers, context.timing.now_us);
+        let peers = KnownPeers::new(&self.epoch, &self.peers, &self.inbound, context.timing.now_us);
         self.packets.schedule_lane_packets(&mut self.lanes, schedule, &peers, &context);
         let (mut actions, statuses) = self.packets.take_due_messages(&mut self.lanes, leader, &context);
         // The lane data of a packet may start the lane that a reference continues.

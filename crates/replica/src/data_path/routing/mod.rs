@@ -22,7 +22,7 @@ use crate::{
         timing::Timing,
     },
     ordering::chain::get_block_key,
-    peers::Peers,
+    peers::{Peers, inbound::InboundFilter},
     queries::requests::EntrySource,
     state::EpochState,
 };
@@ -30,12 +30,13 @@ use crate::{
 struct KnownPeers<'a> {
     epoch: &'a EpochState,
     peers: &'a Peers,
+    inbound: &'a InboundFilter,
     now_us: u64,
 }
 
 impl<'a> KnownPeers<'a> {
-    fn new(epoch: &'a EpochState, peers: &'a Peers, now_us: u64) -> Self {
-        Self { epoch, peers, now_us }
+    fn new(epoch: &'a EpochState, peers: &'a Peers, inbound: &'a InboundFilter, now_us: u64) -> Self {
+        Self { epoch, peers, inbound, now_us }
     }
 }
 
@@ -57,7 +58,7 @@ impl PeerView for KnownPeers<'_> {
     }
 
     fn is_receiving_from(&self, bank: BankId) -> bool {
-        self.peers.is_receiving_from(bank, self.now_us)
+        self.inbound.is_receiving_from(bank, self.now_us)
     }
 
     fn get_distance_us(&self, bank: BankId) -> u64 {
@@ -139,17 +140,17 @@ impl<S: Store> Replica<S> {
                     }
                 }
                 Action::RefundBytes { bank, channel, byte_count } => {
-                    self.refund_bytes(bank, channel, byte_count)
+                    self.inbound.refund_bytes(bank, channel, byte_count)
                 }
                 Action::RefundMessage { bank, channel, byte_count, is_useful } => {
-                    if is_useful || self.exempt_interruption(bank, channel, byte_count) {
-                        self.refund_peer(bank, channel, byte_count);
+                    if is_useful
+                        || self.inbound.exempt_interruption(bank, channel, byte_count, self.now.monotonic_us)
+                    {
+                        self.inbound.refund_message(bank, channel, byte_count);
                     }
                 }
                 Action::DiscardFragments(bank) => {
-                    if let Some(peer) = self.peers.by_bank.get_mut(&bank)
-                        && let byte_count @ 1.. = std::mem::take(&mut peer.assembler).get_byte_count()
-                    {
+                    if let byte_count @ 1.. = self.inbound.discard_incomplete_message(bank) {
                         self.charge_discarded_bytes(bank, Channel::Payload, byte_count);
                     }
                 }
@@ -225,7 +226,7 @@ impl<S: Store> Replica<S> {
         self.lanes.restart_timers();
         self.outbox.enter_view(now_us);
         let follows_failure =
-            self.compute_commit_age_us(now_us) >= timeout_us || self.pacemaker.has_recent_failure();
+            self.health.compute_commit_age_us(now_us) >= timeout_us || self.pacemaker.has_recent_failure();
         self.staging.enter_view(follows_failure, &self.chain.root.get_hash(), &timing);
         if self.lanes.is_active() && !self.is_leader() {
             self.packets.schedule_packet(self.view.leader, now_us);

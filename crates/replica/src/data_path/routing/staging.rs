@@ -14,7 +14,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn handle_staging_message(&mut self, sender: BankId, message: &StagingMessage) -> Fallible {
         let context = self.build_data_path_context();
         let checker = ItemChecker::new(&self.chain.ledger, self.storage.get_table(), self.now.unix_ms);
-        let peers = KnownPeers::new(&self.epoch, &self.peers, self.now.monotonic_us);
+        let peers = KnownPeers::new(&self.epoch, &self.peers, &self.inbound, self.now.monotonic_us);
         let actions =
             self.staging.handle_message(sender, message, &mut self.bulk, &checker, &peers, &context)?;
         self.perform_data_path_actions(actions);
@@ -22,8 +22,10 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn record_staged_fragment(&mut self, sender: BankId, fragment: &Fragment) {
-        let (timing, peers) =
-            (self.get_timing(), KnownPeers::new(&self.epoch, &self.peers, self.now.monotonic_us));
+        let (timing, peers) = (
+            self.get_timing(),
+            KnownPeers::new(&self.epoch, &self.peers, &self.inbound, self.now.monotonic_us),
+        );
         let credit = self.staging.record_fragment(sender, fragment, &peers, &timing);
         self.perform_data_path_actions(credit);
     }
@@ -52,7 +54,7 @@ impl<S: Store> Replica<S> {
         if self.staging.find_deadline_us().is_some_and(|deadline_us| now_us >= deadline_us) {
             let context = self.build_data_path_context();
             let checker = ItemChecker::new(&self.chain.ledger, self.storage.get_table(), self.now.unix_ms);
-            let peers = KnownPeers::new(&self.epoch, &self.peers, now_us);
+            let peers = KnownPeers::new(&self.epoch, &self.peers, &self.inbound, now_us);
             actions.extend(self.staging.review_batches(&self.outbox, &checker, &peers, &context)?);
         }
         self.perform_data_path_actions(actions);

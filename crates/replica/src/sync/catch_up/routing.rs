@@ -104,22 +104,22 @@ impl<S: Store> Replica<S> {
         let is_of_epoch = |replica: &Self, epoch: u64| epoch == replica.epoch.membership.get_epoch();
         if let Some(commit) = response.commit.as_ref().filter(|commit| is_of_epoch(self, commit.header.epoch))
         {
-            self.handle_certificate(sender, commit)?;
+            self.relay_certificate(sender, commit, Vec::new())?;
         }
         self.handle_marked_blocks(&response.marked_blocks);
         if let Some(highest) = &response.highest
             && is_of_epoch(self, highest.header.epoch)
-            && self.is_new_certificate(StatementKind::Prepare, highest.header.get_rank())
+            && self.epoch.is_new_certificate(&self.chain, StatementKind::Prepare, highest.header.get_rank())
         {
             match self.epoch.membership.verify_certificate(highest) {
                 Ok(highest) => self.apply_certified_branch(sender, response, highest)?,
                 Err(error) => self.ban_peer(sender, &error.message),
             }
         }
-        if let Some(timeout_certificate) = response
-            .timeout_certificate
-            .as_ref()
-            .filter(|timeout_certificate| self.is_usable_timeout_certificate(timeout_certificate))
+        if let Some(timeout_certificate) =
+            response.timeout_certificate.as_ref().filter(|timeout_certificate| {
+                self.epoch.is_usable_timeout_certificate(timeout_certificate, self.view.number)
+            })
         {
             match self.epoch.membership.verify_timeout_certificate(timeout_certificate) {
                 Ok(timeout_certificate) => self.adopt_timeout_certificate(&timeout_certificate)?,
@@ -146,7 +146,7 @@ impl<S: Store> Replica<S> {
                 header.epoch == highest.header.epoch && header.epoch == self.epoch.membership.get_epoch();
             if !is_of_epoch
                 || header.get_rank() > highest.header.get_rank()
-                || !self.can_attach_block(proposal)
+                || !self.chain.can_attach_block(proposal)
             {
                 break;
             }
@@ -157,7 +157,7 @@ impl<S: Store> Replica<S> {
             }
         }
         if self.chain.find_block(compute_block_key(&highest.header)).is_some()
-            && self.is_new_certificate(highest.kind, highest.header.get_rank())
+            && self.epoch.is_new_certificate(&self.chain, highest.kind, highest.header.get_rank())
         {
             self.adopt_certificate(highest)?;
         }
@@ -173,7 +173,11 @@ impl<S: Store> Replica<S> {
         let page_bytes: usize = executed.entries.iter().map(|executed| executed.encoded.len()).sum();
         let entry_bytes = page_bytes.checked_div(executed.entries.len()).unwrap_or(0) as u64;
         let skipped_count = certificate.header.ledger.size.saturating_sub(self.chain.root.get_ledger().size);
-        self.credit_skipped_traffic(skipped_count.saturating_mul(entry_bytes));
+        self.outputs.extend(self.inbound.credit_skipped_traffic(
+            &self.epoch.other_voters,
+            skipped_count.saturating_mul(entry_bytes),
+            self.now.monotonic_us,
+        ));
         self.store_page(certificate, executed)
     }
 
@@ -185,7 +189,7 @@ impl<S: Store> Replica<S> {
     ) -> Fallible {
         let was_detached = self.chain.is_detached();
         self.replay.invalidate_jobs();
-        if self.is_new_certificate(StatementKind::Commit, certificate.header.get_rank()) {
+        if self.epoch.is_new_certificate(&self.chain, StatementKind::Commit, certificate.header.get_rank()) {
             self.move_root_past_blocks(certificate);
         }
         self.store_certified_entries(executed)?;

@@ -19,7 +19,10 @@ impl<S: Store> Replica<S> {
     /// Returns true while a later epoch may have replaced the members' keys that this starting node knows, so
     /// that no data must go to their holders.
     pub fn has_unconfirmed_members(&self) -> bool {
-        let voters = self.get_connected_voters().map(|peer| (peer.progress.epoch, peer.reported_state));
+        let voters = self
+            .peers
+            .get_connected_voters(&self.epoch)
+            .map(|peer| (peer.progress.epoch, peer.reported_state));
         let own = (self.epoch.membership.get_epoch(), self.epoch.membership.get_fault_bound().into());
         self.is_recovering()
             && self.recovery.has_unconfirmed_members(voters, own, self.log.is_replay_suspended())
@@ -80,7 +83,7 @@ impl<S: Store> Replica<S> {
         self.record_progress(sender, progress);
         let context = self.build_recovery_context();
         // The sender repeats the request until it has caught up.
-        let until_us = context.now_us + 3 * self.compute_resend_interval_us();
+        let until_us = context.now_us + 3 * self.epoch.compute_resend_interval_us();
         if context.progress.ledger_size.saturating_sub(progress.ledger_size)
             > self.config.settings.snapshot_distance
             && let Some(peer) = self.peers.by_bank.get_mut(&sender)
@@ -134,19 +137,19 @@ impl<S: Store> Replica<S> {
     pub(crate) fn advance_recovery(&mut self) -> Fallible {
         self.detect_data_loss(None)?;
         let (context, resend_interval_us) =
-            (self.build_recovery_context(), self.compute_resend_interval_us());
+            (self.build_recovery_context(), self.epoch.compute_resend_interval_us());
         match self.recovery.poll_action(resend_interval_us, &context) {
             Some(RecoveryAction::SetFence) => {
                 self.epoch.signer.set_fence();
                 tracing::info!(epoch = context.progress.epoch, fence = ?self.epoch.signer.get_fence(), "recovery is complete");
-                self.report_epoch();
+                self.epoch.report_entry(&self.chain.ledger);
                 let is_closing = self.epoch.signer.get_highest().get_ledger().is_closing();
                 self.count_event(if is_closing { "fences_on_closing_state" } else { "fences" });
                 self.record_cleared_data_loss()?;
             }
             Some(RecoveryAction::RequestAnswers) => {
                 self.request_recovery_answers(&self.epoch.other_voters.clone());
-                let connected_count = self.get_connected_voters().count();
+                let connected_count = self.peers.get_connected_voters(&self.epoch).count();
                 self.recovery.report_isolation(connected_count, &context);
             }
             None => {}

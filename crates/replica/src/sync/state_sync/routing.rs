@@ -94,7 +94,11 @@ impl<S: Store> Replica<S> {
             "adopted a snapshot; fetching its entries from first_position on"
         );
         self.count_event("snapshots");
-        self.credit_skipped_traffic((size - stored_size).saturating_mul(MIN_ENTRY_BYTES));
+        self.outputs.extend(self.inbound.credit_skipped_traffic(
+            &self.epoch.other_voters,
+            (size - stored_size).saturating_mul(MIN_ENTRY_BYTES),
+            self.now.monotonic_us,
+        ));
         self.add_to_counter("snapshot_links", links.len() as u64);
         let snapshot = SnapshotRecord {
             certificate: certificate.to_arc(),

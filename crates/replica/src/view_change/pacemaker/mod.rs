@@ -16,7 +16,10 @@ use super::{
     silence::{SilenceAction, SilenceDetector},
     timers::{ViewOutcome, ViewTimers},
 };
-use crate::data_path::waits::{WaitLimits, Waits};
+use crate::{
+    Message,
+    data_path::waits::{WaitLimits, Waits},
+};
 
 /// The ledger is busy while blocks with entries commit at most this far apart, on average.
 const BUSY_INTERVAL_US: u64 = 100_000;
@@ -111,7 +114,16 @@ struct ViewRecord {
     awaited_vote: Option<PendingVote>,
 }
 
-/// The caller passes on only the messages of the current epoch's voters.
+/// What [`Pacemaker::handle_request`] reads of the replica. Each voter can send many requests, so this is cheaper
+/// to build than a [`ViewContext`].
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RequestContext {
+    pub now_us: u64,
+    pub view: u64,
+    pub has_lanes: bool,
+}
+
+/// The caller passes on only the messages of the current epoch.
 #[derive(Debug, Default)]
 pub(crate) struct Pacemaker {
     timers: ViewTimers,
@@ -259,12 +271,46 @@ impl Pacemaker {
         self.timers.is_network_timely(context).then(|| self.silence.review_stall(context, stall_us))?
     }
 
-    pub(super) fn record_complaint(&mut self, voter: BankId, through_view: u64, now_us: u64) {
-        self.complaints.insert(voter, Complaint { through_view, time_us: now_us });
+    /// Records a complaint, a leader report, or a request or a grant of a handover, unless it is stale, early or
+    /// from a bank that may not send it. Returns true if the view needs a review.
+    pub(super) fn handle_request(
+        &mut self,
+        context: &RequestContext,
+        sender: BankId,
+        message: &Message,
+        is_voter: impl Fn(BankId) -> bool,
+    ) -> bool {
+        let RequestContext { now_us, view, has_lanes } = *context;
+        if !is_voter(sender) {
+            // Any number of members without a vote may be hostile, so their request only starts the term, as a batch would.
+            if !has_lanes && matches!(*message, Message::HandoverRequest { fence, .. } if fence == view) {
+                self.view.first_observer_request_us.get_or_insert(now_us);
+            }
+            return false;
+        }
+        match *message {
+            Message::Complaint { through_view, .. } if through_view >= view => {
+                self.record_complaint(sender, through_view, now_us)
+            }
+            // The sender of a report that is ahead of this node repeats it.
+            Message::LeaderReport { view: reported_view, .. } if reported_view == view => {
+                self.silence.record_report(sender, now_us)
+            }
+            Message::HandoverRequest { fence, .. } if (view..=view + 1).contains(&fence) => {
+                self.handovers.record_request(sender, fence)
+            }
+            Message::HandoverGrant { through_view, requester, .. }
+                if is_voter(requester) && through_view >= view =>
+            {
+                self.handovers.record_grant(sender, Grant { requester, through_view })
+            }
+            _ => return false,
+        }
+        true
     }
 
-    pub(super) fn record_leader_report(&mut self, voter: BankId, now_us: u64) {
-        self.silence.record_report(voter, now_us);
+    fn record_complaint(&mut self, voter: BankId, through_view: u64, now_us: u64) {
+        self.complaints.insert(voter, Complaint { through_view, time_us: now_us });
     }
 
     /// Returns when [`Self::review_silence`] must run again, or `None` if it waits for work.
@@ -284,19 +330,6 @@ impl Pacemaker {
 
     pub(super) fn stop_watching_silence(&mut self) {
         self.silence.stop_watching();
-    }
-
-    pub(super) fn record_handover_request(&mut self, voter: BankId, fence: u64) {
-        self.handovers.record_request(voter, fence);
-    }
-
-    /// Any number of members without a vote may be hostile, so their request only starts the term, as a batch would.
-    pub(super) fn record_observer_request(&mut self, now_us: u64) {
-        self.view.first_observer_request_us.get_or_insert(now_us);
-    }
-
-    pub(super) fn record_handover_grant(&mut self, voter: BankId, grant: Grant) {
-        self.handovers.record_grant(voter, grant);
     }
 
     pub(super) fn needs_handover(&self) -> bool {

@@ -198,6 +198,32 @@ fn a_leader_grants_a_handover_once_it_has_had_the_time_to_order_the_work() {
     let mut fixture = Fixture::new();
     fixture.context.own_bank = get_bank(1);
     fixture.commit_entries();
-    fixture.pacemaker.record_handover_request(get_bank(4), 2);
+    fixture.pacemaker.handovers.record_request(get_bank(4), 2);
     assert_eq!(fixture.find_complaint(), Some((TIMEOUT_MS, Handover, 2)));
+}
+
+#[test]
+fn only_current_requests_of_voters_lead_to_a_review() {
+    let build_grant =
+        |through_view, index| Message::HandoverGrant { epoch: 0, through_view, requester: get_bank(index) };
+    let context = RequestContext { now_us: 0, view: 5, has_lanes: true };
+    // Bank 9 has no vote.
+    for (index, message, expected) in [
+        (1, Message::Complaint { epoch: 0, through_view: 4 }, false),
+        (1, Message::Complaint { epoch: 0, through_view: 7 }, true),
+        (9, Message::Complaint { epoch: 0, through_view: 5 }, false),
+        (1, Message::LeaderReport { epoch: 0, view: 5 }, true),
+        (1, Message::LeaderReport { epoch: 0, view: 6 }, false),
+        (1, Message::HandoverRequest { epoch: 0, fence: 4 }, false),
+        (1, Message::HandoverRequest { epoch: 0, fence: 6 }, true),
+        (1, Message::HandoverRequest { epoch: 0, fence: 7 }, false),
+        (9, Message::HandoverRequest { epoch: 0, fence: 5 }, false),
+        (1, build_grant(5, 2), true),
+        (1, build_grant(4, 2), false),
+        (1, build_grant(5, 9), false),
+    ] {
+        let is_voter = |bank| bank != get_bank(9);
+        let needs_review = Pacemaker::new(0).handle_request(&context, get_bank(index), &message, is_voter);
+        assert_eq!(needs_review, expected, "{message:?} from bank {index}");
+    }
 }
