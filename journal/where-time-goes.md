@@ -292,6 +292,22 @@ Whatever the rate, blocks were prepared after about 75 ms, and a third of the co
 Does the credit take the hosts' stalls for a queue, and refuse what the cores could carry? If so, a higher target on fast links raises the rate. If a stage is really full, it only moves the wait.
 Seven voters on one loaded machine could not tell: p50 varied from 147 to 878 ms with the other work. So three targets alternate on 31 machines, at 100,000 batches/s of ten.
 
+### Result (ms)
+
+Commit 5ea14443 with the targets as variables. Three rounds of 10 s, in a rotating order. No run had a violation or an unanswered batch.
+
+| Target delay of the credit; of the send window | 40; 14 | 120; 14 | 120; 42 |
+|---|---|---|---|
+| The median machine's stolen cores | 1.29, 0.73, 1.99 | 0.78, 0.51, 1.31 | 0.59, 0.70, 0.87 |
+| Refused | 23%, 5%, 34% | 3.6%, 0.03%, 4.7% | 0.8%, 0, 1.9% |
+| p50 | 468, 385, 590 | 407, 167, 489 | 191, 221, 304 |
+| p99 | 1,634, 1,332, 2,927 | 1,280, 1,243, 3,195 | 1,107, 1,180, 1,442 |
+| p99 of the median bank | 1,524, 774, 1,622 | 651, 254, 745 | 487, 295, 618 |
+| Voters that replayed | 1, 5, 1 | 7, 3, 5 | 3, 3, 6 |
+
+**It did.** The old target again drew the most steal, so part of the difference is luck. But at 1.3 stolen cores it refused 23% against 4.7%, and at 0.7 it refused 5% against none.
+Both targets now triple at high rates: [the simulated gain and cost](windows-follow-load.md#stalls-that-look-like-queues). More voters fall behind when the ledger does not wait for them, and their banks keep p99 above 1 s.
+
 ## What stands in the way
 
 The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 2 times that, and p99 2.8 to 5.6 times in short runs and 27 times in the one of a minute.

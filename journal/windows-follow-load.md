@@ -64,3 +64,19 @@ Noise can only make a link look slower, so padding that arrives quickly is a pro
 - **A proof can be stale.** If all links fall from 2,000 to 10 Mbit/s and an overload follows, the first second commits only 211 batches, and the longest wait is 3.7 s. No view ends.
 - **Padding for every voter flooded a slow one's downlink.** A file on 1 Mbit/s took 56 to 100 s instead of 21. A late recipient now gets no more, an attempt yields to work, and each failure delays the next eightfold.
   My first guess, an inflated baseline of the delays, was wrong.
+
+## Stalls that look like queues
+
+On busy hosts the credit held the prepare time at its target and refused up to 43% of the load, while a third of the cores were idle ([questions 12 and 13](where-time-goes.md#question-13)).
+The targets of the credit and of a small lane's send window are now multiplied by the ledger's rate in units of 7 MB/s, by one to three. Links of 100 Mbit/s and less therefore keep theirs.
+Simulated, as p50 / p99 in ms, one seed unless stated:
+
+| Case | Before | After |
+|---|---|---|
+| 31 voters, 65 MB/s, hosts that stall for 25 ms and more | 314 / 1,488; 13% refused | 282 / 542; none |
+| 7 voters, 50 MB/s, the same hosts, three seeds: p99; refused | 1,290, 1,790, 613; 9%, 35%, none | 518, 622, 554; none |
+| 13 voters, 50 MB/s, the same hosts, three seeds: p99; none refused | 524, 400, 544 | 479, 372, 577 |
+| **The cost:** twice what links of 300 Mbit/s carry; receipts in 4 s | 454 / 1,175; 22,114 | 674 / 1,506; 25,115 |
+| Three times what the processors carry: the seconds' p50; commits in the fourth | 554-751; 2,438 | 886-1,122; 2,513 |
+
+So a true overload waits about half as long again. We accept that: overload is rare, and shared hosts are not.

@@ -17,6 +17,10 @@ const ORIGIN_US: u64 = 200_000;
 const ALLOWANCE_US: u64 = 150_000;
 /// Up to this rate, of about 20 Mbit/s, a few full origins would queue for seconds, so the handoff window alone decides.
 const SLOW_ORIGIN_BYTES: u64 = 512 << 10;
+/// The target delays of the credit and the send windows are multiplied by the rate in these units, so they first
+/// double beyond what 100 Mbit/s carries. Processors limit such a ledger, and their stalls look like queues.
+const TOLERANCE_STEP_BYTES_PER_S: u64 = 7_000_000;
+const MAX_DELAY_TOLERANCE: u64 = 3;
 const USUAL_ROUND_TRIP_US: u64 = 40_000;
 const MAX_EXCESS_ROUND_TRIP_US: u64 = 120_000;
 pub(crate) const MIN_OPTIMISTIC_BYTES: u64 = 16 << 10;
@@ -33,6 +37,8 @@ pub(crate) struct LoadLimits {
     pub allowance_bytes: u64,
     /// The rate is beyond what the slowest supported links carry.
     pub are_links_fast: bool,
+    /// Multiplies the target delays of the credit and of a small lane's send window.
+    pub delay_tolerance: u64,
     /// The send window of a small lane that has been idle, if that is above the usual one.
     pub idle_window_bytes: u64,
 }
@@ -77,6 +83,8 @@ impl LoadMeter {
             origin_bytes: self.compute_bytes(ORIGIN_US).saturating_sub(SLOW_ORIGIN_BYTES),
             allowance_bytes: compute_lane_bytes(ALLOWANCE_US),
             are_links_fast: self.compute_bytes(ORIGIN_US) > SLOW_ORIGIN_BYTES,
+            delay_tolerance: (self.compute_bytes(1_000_000) / TOLERANCE_STEP_BYTES_PER_S)
+                .clamp(1, MAX_DELAY_TOLERANCE),
             idle_window_bytes: 0,
         }
     }
@@ -98,6 +106,15 @@ mod tests {
             }
             let rate = meter.compute_bytes(1_000_000) / 1_000_000;
             assert!(expected.contains(&rate), "{rate} MB/s after {full_count} and {empty_count} blocks");
+        }
+    }
+
+    #[test]
+    fn delays_are_tolerated_only_beyond_100_mbit_s() {
+        let quorums = Quorums { voter_count: 31, quorum: 24, fault_bound: 7 };
+        for (bytes_per_us, expected) in [(0, 1), (13, 1), (14, 2), (21, 3), (500, 3)] {
+            let limits = LoadMeter::default().with_min_rate(bytes_per_us).compute_limits(quorums);
+            assert_eq!(limits.delay_tolerance, expected, "{bytes_per_us} MB/s");
         }
     }
 

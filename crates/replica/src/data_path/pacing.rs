@@ -153,7 +153,8 @@ impl Pacing {
         if self.has_lanes {
             self.credit.mark_limiting();
             let queue_us = wait_us.saturating_sub(timing.round_trip_us);
-            self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US);
+            let target_us = self.compute_limits().delay_tolerance * TARGET_QUEUE_US;
+            self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, target_us);
             let is_efficient =
                 self.smoothed_block_bytes >= EFFICIENT_BYTES_PER_VOTER * self.get_voter_count();
             let link_queue_us = match (is_efficient, self.is_congested) {

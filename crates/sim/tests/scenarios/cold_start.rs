@@ -1,7 +1,7 @@
 //! A sudden high load on an idle ledger, and the probe of the links that prepares for it.
 
 use meridel_replica::Message;
-use meridel_sim::{Capacity, LoadOptions, MILLISECOND_US, SECOND_US};
+use meridel_sim::{Capacity, LoadOptions, MILLISECOND_US, NoiseOptions, SECOND_US, TailFault, TailOptions};
 
 use crate::support::*;
 
@@ -24,6 +24,36 @@ fn the_first_second_of_a_high_load_on_fast_links_has_no_backlog() -> TestResult 
     let report = meridel_sim::run_load(&build_options())?;
     assert_eq!(report.total.receipt_count, report.total.submitted_count, "{report}");
     assert!(report.total.latencies.p99_us < 130 * MILLISECOND_US, "{report}");
+    Ok(())
+}
+
+/// 50 MB a second, on hosts that stall for 25 ms and more, but have processor time to spare.
+#[test]
+fn stalling_hosts_on_fast_links_refuse_nothing() -> TestResult {
+    for seed in 0..2 {
+        let load = LoadOptions {
+            voter_count: 7,
+            batches_per_s: 12_000,
+            transfer_count: 70,
+            has_long_references: false,
+            duration_s: 2,
+            seed,
+            ..build_options()
+        };
+        let noise = NoiseOptions {
+            pauses_per_minute: 3_000.0,
+            min_pause_ms: 25.0,
+            pause_exponent: 3.0,
+            ..NoiseOptions::default()
+        };
+        let report = meridel_sim::run_tail(&TailOptions {
+            load,
+            noise,
+            warmup_s: 0,
+            ..TailOptions::new(TailFault::None)
+        })?;
+        assert_eq!((report.refused_count, report.unanswered_count), (0, 0), "seed {seed}: {report}");
+    }
     Ok(())
 }
 
