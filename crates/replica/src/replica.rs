@@ -37,12 +37,9 @@ use crate::{
         bulk::Bulk, catch_up::CatchUp, entry_transfer::EntryTransfer, page_repair::PageRepair,
         recovery::Recovery, rejoin::Rejoin, replay::Replay, serving::Serving, state_sync::StateSync,
     },
-    timers::{Timer, TimerTable},
+    timers::{TICK_US, Timer, TimerTable},
     view_change::pacemaker::Pacemaker,
 };
-
-/// The resolution of the timers while anything is outstanding. An idle replica wakes only to ping.
-pub(crate) const TICK_US: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Disposition {

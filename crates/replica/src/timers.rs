@@ -1,5 +1,10 @@
 //! The deadlines at which the replica must be polled again.
 
+/// The resolution of the timers while anything is outstanding. An idle replica wakes only to ping.
+pub(crate) const TICK_US: u64 = 10_000;
+/// While work waits, a longer gap between two ticks is this node's own pause.
+pub(crate) const MAX_TICK_GAP_US: u64 = 2 * TICK_US;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Timer {
     /// Pings, the view timers and the review of waiting work.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
 use meridel_ledger::{Unorderable, Wait};
-use meridel_types::{BankId, ErrorCode, Hash, SignedBatch};
+use meridel_types::{BankId, ErrorCode, Hash, Item, SignedBatch};
 
 use crate::{
     SizeClass,
@@ -295,6 +295,30 @@ impl Carrier {
 
     pub fn pop_batch(&mut self, class: SizeClass) -> Option<SignedBatch> {
         self.queues[class as usize].pop_next()
+    }
+
+    /// Takes batches up to `max_bytes` for a block without lanes. The two classes go first in alternate `turn`s.
+    /// Origins repeat what the previous leader has ordered, so a duplicate is dropped and uses no budget.
+    pub fn take_block_items<E>(
+        &mut self,
+        turn: u64,
+        max_bytes: usize,
+        is_duplicate: impl Fn(&Item) -> Result<bool, E>,
+    ) -> Result<Vec<Item>, E> {
+        let (mut classes, mut items, mut byte_count) = (SizeClass::ALL, Vec::new(), 0);
+        classes.rotate_left(turn as usize % 2);
+        for class in classes {
+            while byte_count < max_bytes
+                && let Some(batch) = self.pop_batch(class)
+            {
+                let (batch_bytes, item) = (batch.get_encoded_length(), Item::Batch(batch));
+                if !is_duplicate(&item)? {
+                    byte_count += batch_bytes;
+                    items.push(item);
+                }
+            }
+        }
+        Ok(items)
     }
 
     /// Moves batches to the own lane of `class`, as far as its window and `credit_bytes` allow.

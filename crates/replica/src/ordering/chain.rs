@@ -64,6 +64,11 @@ impl Block {
             + self.lanes.as_ref().map_or(0, |lanes| lanes.skipped_bytes)
     }
 
+    /// Returns when the block's commit counts as late. Commit votes can need a slower voter than prepare votes do.
+    pub fn compute_late_us(&self, timeout_us: u64) -> u64 {
+        self.received_us + timeout_us / 3
+    }
+
     pub fn get_held_ranges(&self) -> &[LaneRange] {
         self.lanes.as_ref().map_or(&[], |lanes| &lanes.held_ranges)
     }

@@ -83,7 +83,7 @@ impl<S: Store> Replica<S> {
         for (position, ExecutedEntry { entry, .. }) in std::iter::zip(first_position.., entries) {
             let key = match &entry.body {
                 EntryBody::Batch { batch, .. } => {
-                    self.peers.committed_bytes += batch.get_encoded_length() as u64;
+                    self.peers.record_committed_batch(batch.get_encoded_length());
                     batch.get_content_hash()
                 }
                 EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {

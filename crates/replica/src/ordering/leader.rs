@@ -108,11 +108,18 @@ impl<S: Store> Replica<S> {
             return Ok(selection);
         } else if !self.has_lanes() {
             let inline_bytes = selection.inline.compute_encoded_length().min(budget_bytes / 2);
-            self.select_carried_batches(
-                parent_key,
-                block_bytes.min(budget_bytes - inline_bytes),
-                &mut selection.inline.items,
-            )?;
+            let index = self.chain.build_index(parent_key, self.storage.get_table());
+            let is_duplicate = |item: &Item| {
+                let verdict = ledger.check_item(item, ledger.get_time_ms(), &index);
+                verdict.map(|verdict| matches!(verdict, Err(Unorderable::Duplicate { .. })))
+            };
+            let last_height = self.view.proposer.get_last_key().map_or(0, |(height, _)| height);
+            let max_bytes = block_bytes.min(budget_bytes - inline_bytes);
+            selection.inline.items.extend(self.carrier.take_block_items(
+                last_height,
+                max_bytes,
+                is_duplicate,
+            )?);
             self.staging.select_batches(
                 parent_key.0 + 1,
                 block_bytes,
@@ -133,11 +140,11 @@ impl<S: Store> Replica<S> {
             prepare_us: self.pacing.get_prepare_us(),
             view_started_us: self.view.started_us,
         };
-        // Commit votes can need a slower voter than prepare votes do, so a block with a late commit takes credit too.
+        // A block with a late commit takes credit too.
         let certified = self.epoch.signer.get_highest().get_rank();
-        let late_us = timing.timeout_us / 3;
+
         let unprepared = self.chain.get_branch(parent_key).filter(|block| {
-            block.reference.get_rank() > certified || timing.now_us > block.received_us + late_us
+            block.reference.get_rank() > certified || timing.now_us > block.compute_late_us(timing.timeout_us)
         });
         let unprepared = unprepared.flat_map(Block::get_held_ranges);
         selection.contents =
@@ -149,33 +156,6 @@ impl<S: Store> Replica<S> {
         let successors = self.lanes.collect_successors(keys, &parent_key.1, MAX_BLOCK_BYTES / 8);
         selection.contents.extend(successors);
         Ok(selection)
-    }
-
-    /// The two classes take turns at going first.
-    fn select_carried_batches(
-        &mut self,
-        parent_key: BlockKey,
-        max_bytes: usize,
-        items: &mut Vec<Item>,
-    ) -> Fallible {
-        let index = self.chain.build_index(parent_key, self.storage.get_table());
-        let Some(ledger) = self.chain.find_ledger(parent_key) else { return Ok(()) };
-        let (mut classes, mut byte_count) = (SizeClass::ALL, 0);
-        classes.rotate_left(self.view.proposer.get_last_key().map_or(0, |(height, _)| height as usize % 2));
-        for class in classes {
-            while byte_count < max_bytes
-                && let Some(batch) = self.carrier.pop_batch(class)
-            {
-                let (batch_bytes, item) = (batch.get_encoded_length(), Item::Batch(batch));
-                // Origins repeat what the previous leader has ordered, and those copies must not use up the budget.
-                let verdict = ledger.check_item(&item, ledger.get_time_ms(), &index)?;
-                if !matches!(verdict, Err(Unorderable::Duplicate { .. })) {
-                    byte_count += batch_bytes;
-                    items.push(item);
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Drops the inline items that the ledger has refused, here and from `inline`.

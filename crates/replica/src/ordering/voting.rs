@@ -13,6 +13,7 @@ use crate::{
         chain::{BlockKey, compute_block_key, get_parent_key},
         vote_window::VoteAge,
     },
+    peers::Peer,
     persistence::records::Record,
     queries::latency::BlockEvent,
     replica::Disposition,
@@ -80,7 +81,7 @@ impl<S: Store> Replica<S> {
         }
         let (mut voters, now_us) = (self.epoch.other_voters.clone(), self.now.monotonic_us);
         // The votes of a fast quorum can fill a slow downlink, and leave none of it for catch-up.
-        voters.retain(|bank| !self.peers.by_bank.get(bank).is_some_and(|peer| peer.needs_catch_up));
+        voters.retain(|bank| !self.peers.find_peer(*bank).is_some_and(Peer::needs_catch_up));
         if statement.kind == StatementKind::Prepare {
             voters.iter().for_each(|bank| self.packets.schedule_packet(*bank, now_us));
             self.send_message(voters, message);
@@ -223,7 +224,7 @@ impl<S: Store> Replica<S> {
             self.view.block_budget.record_prepared_block(
                 sent_bytes as u64,
                 wait_us,
-                self.peers.distance_us,
+                self.peers.get_distance_us(),
                 timing.timeout_us,
             );
             self.add_to_counter("prepare_wait_us", wait_us);
@@ -250,10 +251,10 @@ impl<S: Store> Replica<S> {
         let unprepared_us =
             oldest.map(|block| block.received_us).or(self.pulls.find_oldest_cut_us(self.view.number));
         let timing = self.get_timing();
-        // Commit votes can need a slower voter than prepare votes do.
+
         let first = self.chain.find_oldest_block(self.view.number);
         let late_us =
-            first.map(|block| block.received_us + timing.timeout_us / 3).filter(|us| *us < timing.now_us);
+            first.map(|block| block.compute_late_us(timing.timeout_us)).filter(|us| *us < timing.now_us);
         if let Some(since_us) = unprepared_us.into_iter().chain(late_us).min() {
             self.pacing.adjust_credit(timing.now_us - since_us, &timing);
         }

@@ -135,7 +135,9 @@ impl<S: Store> Replica<S> {
         if relay_count == 0 || recipients.len() <= relay_count || !self.is_leader() {
             return self.send_message(recipients, message.to_message());
         }
-        let members = recipients.iter().map(|bank| (*bank, self.peers.by_bank[bank].site));
+        let members = recipients
+            .iter()
+            .map(|bank| (*bank, self.peers.find_peer(*bank).and_then(|peer| peer.get_site())));
         self.attempt_delivery(build_groups(members, relay_count), message, 0);
     }
 
@@ -175,7 +177,7 @@ impl<S: Store> Replica<S> {
     fn can_relay(&self, bank: BankId) -> bool {
         self.epoch.membership.find_index(bank).is_some()
             && !self.view.relaying.banned_relays.contains(&bank)
-            && self.peers.by_bank.get(&bank).is_some_and(|peer| self.now.monotonic_us >= peer.banned_until_us)
+            && self.peers.find_peer(bank).is_some_and(|peer| !peer.is_banned(self.now.monotonic_us))
     }
 
     /// Rotates among the voters of `group` that have lost the fewest votes.
@@ -183,9 +185,9 @@ impl<S: Store> Replica<S> {
         let relaying = &self.view.relaying;
         let candidates = group.iter().copied().filter(|bank| self.can_relay(*bank));
         // Pings show a slow member before it has failed in this view.
-        let get_round_trip_us = |bank: BankId| self.peers.by_bank.get(&bank)?.round_trip_us;
+        let get_round_trip_us = |bank: BankId| self.peers.find_peer(bank)?.get_round_trip_us();
         let nearest_us = candidates.clone().filter_map(get_round_trip_us).min().unwrap_or(0);
-        let slow_us = nearest_us.max(self.peers.round_trip_us) + self.compute_base_timeout_us() / 20;
+        let slow_us = nearest_us.max(self.peers.get_round_trip_us()) + self.compute_base_timeout_us() / 20;
         // Where one relay has failed, each unproven one risks another repair.
         let has_failure = relaying.penalties.values().any(|penalty| *penalty >= FAILED_RELAY_PENALTY);
         let unproven_penalty = usize::from(has_failure) * (FAILED_RELAY_PENALTY - 1);
@@ -345,7 +347,7 @@ impl<S: Store> Replica<S> {
         if !self.uses_relays() || relay.recipients.len() > max_count {
             return Ok(Disposition::Done);
         }
-        let is_peer = |bank: &BankId| is_from_leader && self.peers.by_bank.contains_key(bank);
+        let is_peer = |bank: &BankId| is_from_leader && self.peers.find_peer(*bank).is_some();
         let recipients =
             Vec::from_iter(relay.recipients.iter().copied().filter(is_peer).collect::<BTreeSet<_>>());
         let committed_rank = self.chain.root.get_rank();

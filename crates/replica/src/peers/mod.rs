@@ -39,32 +39,69 @@ const PINGS_PER_JUMP: usize = 2;
 
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
-    pub is_connected: bool,
-    pub progress: Progress,
+    is_connected: bool,
+    progress: Progress,
     /// `progress` lacked more blocks than votes can supply, and the peer has cast no current vote since.
-    pub needs_catch_up: bool,
+    needs_catch_up: bool,
     /// Whether `progress` was behind this node when it arrived.
     is_lagging: bool,
-    pub reported_state: Option<MemberState>,
-    pub has_full_history: bool,
+    reported_state: Option<MemberState>,
+    has_full_history: bool,
     /// The oldest claim that this node has not reached, and when it arrived.
-    pub claim: Option<(Progress, u64)>,
+    claim: Option<(Progress, u64)>,
     /// When the oldest ping went out that no message has followed.
     silent_since_us: Option<u64>,
     /// The lower of the last two samples, so that one stall does not count.
-    pub round_trip_us: Option<u64>,
+    round_trip_us: Option<u64>,
     last_sample_us: Option<u64>,
-    pub min_round_trip_us: Option<u64>,
+    min_round_trip_us: Option<u64>,
     last_pong_id: u64,
-    pub banned_until_us: u64,
+    banned_until_us: u64,
     /// The peer has said that it is starting and far behind, so it cannot follow a view or lead.
-    pub restoring_until_us: u64,
+    restoring_until_us: u64,
 
     /// The lowest bank at the peer's site, by its own account.
-    pub site: Option<BankId>,
+    site: Option<BankId>,
 }
 
 impl Peer {
+    pub fn is_connected(&self) -> bool {
+        self.is_connected
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        self.progress
+    }
+
+    pub fn needs_catch_up(&self) -> bool {
+        self.needs_catch_up
+    }
+
+    pub fn get_reported_state(&self) -> Option<MemberState> {
+        self.reported_state
+    }
+
+    pub fn get_round_trip_us(&self) -> Option<u64> {
+        self.round_trip_us
+    }
+
+    pub fn get_min_round_trip_us(&self) -> Option<u64> {
+        self.min_round_trip_us
+    }
+
+    pub fn get_site(&self) -> Option<BankId> {
+        self.site
+    }
+
+    pub fn get_banned_until_us(&self) -> u64 {
+        self.banned_until_us
+    }
+
+    /// Returns the arrival of the peer's oldest claim that is ahead of `own`.
+    pub fn find_ahead_since_us(&self, own: &Progress) -> Option<u64> {
+        self.claim.filter(|(claim, _)| claim.is_ahead_of(own)).map(|(_, time_us)| time_us)
+    }
+
     /// What this node observes overrides the peer's claim to be well.
     pub fn get_state(&self, now_us: u64) -> MemberState {
         match self.reported_state {
@@ -110,17 +147,17 @@ impl Backoff {
 #[derive(Debug, Default)]
 pub(crate) struct Peers {
     /// Every member but this node.
-    pub by_bank: BTreeMap<BankId, Peer>,
+    by_bank: BTreeMap<BankId, Peer>,
     /// The median over the voters, which f liars cannot move past an honest value. It includes queueing.
-    pub round_trip_us: u64,
+    round_trip_us: u64,
     /// The median of the lowest samples, which reflects distance and not load.
-    pub distance_us: u64,
+    distance_us: u64,
     /// The lowest sample within which a quorum is reached.
-    pub quorum_distance_us: u64,
+    quorum_distance_us: u64,
     /// The lowest bank that is much nearer than `distance_us`, which may be this node.
-    pub site: Option<BankId>,
+    site: Option<BankId>,
     /// The bytes of all batches that this run has committed.
-    pub committed_bytes: u64,
+    committed_bytes: u64,
     next_ping_us: u64,
     /// The member without a vote, and the voter.
     last_pinged: [Option<BankId>; 2],
@@ -136,8 +173,12 @@ impl Peers {
         self.by_bank.get(&bank)
     }
 
+    pub fn iterate_peers(&self) -> impl Iterator<Item = (BankId, &Peer)> {
+        self.by_bank.iter().map(|(bank, peer)| (*bank, peer))
+    }
+
     /// Returns the peers in turn, starting after `last`.
-    pub fn iterate_after(&self, last: Option<BankId>) -> impl Iterator<Item = (BankId, &Peer)> {
+    fn iterate_after(&self, last: Option<BankId>) -> impl Iterator<Item = (BankId, &Peer)> {
         let earlier = self.by_bank.iter().take_while(move |(bank, _)| Some(**bank) <= last);
         let later = self.by_bank.iter().skip_while(move |(bank, _)| Some(**bank) <= last);
         later.chain(earlier).map(|(bank, peer)| (*bank, peer))
@@ -173,6 +214,24 @@ impl Peers {
         self.by_bank.get_mut(&bank).map(|peer| peer.banned_until_us = now_us + BAN_US).is_some()
     }
 
+    pub fn get_committed_bytes(&self) -> u64 {
+        self.committed_bytes
+    }
+
+    pub fn record_committed_batch(&mut self, byte_count: usize) {
+        self.committed_bytes += byte_count as u64;
+    }
+
+    /// `sender` counts as unavailable until `until_us`.
+    pub fn record_restore(&mut self, sender: BankId, until_us: u64) {
+        self.by_bank.entry(sender).and_modify(|peer| peer.restoring_until_us = until_us);
+    }
+
+    /// Runs when `sender` has answered a request for what it has claimed.
+    pub fn clear_claim(&mut self, sender: BankId) {
+        self.by_bank.entry(sender).and_modify(|peer| peer.claim = None);
+    }
+
     pub fn record_site(&mut self, sender: BankId, site: Option<BankId>) {
         self.by_bank.entry(sender).and_modify(|peer| peer.site = site);
     }
@@ -201,7 +260,7 @@ impl Peers {
     fn record_claim(&mut self, sender: BankId, claim: Progress, own: &Progress, now_us: u64) -> bool {
         if claim.is_ahead_of(own)
             && let Some(peer) = self.by_bank.get_mut(&sender)
-            && !peer.claim.is_some_and(|(earlier, _)| earlier.is_ahead_of(own))
+            && peer.find_ahead_since_us(own).is_none()
         {
             peer.claim = Some((claim, now_us));
             return true;
@@ -212,6 +271,22 @@ impl Peers {
 
 /// Pings and round trips.
 impl Peers {
+    pub fn get_round_trip_us(&self) -> u64 {
+        self.round_trip_us
+    }
+
+    pub fn get_distance_us(&self) -> u64 {
+        self.distance_us
+    }
+
+    pub fn get_quorum_distance_us(&self) -> u64 {
+        self.quorum_distance_us
+    }
+
+    pub fn get_site(&self) -> Option<BankId> {
+        self.site
+    }
+
     /// Returns true if `bank` is at this node's site, or there is only one site.
     pub fn is_near(&self, bank: BankId) -> bool {
         let round_trip_us = self.find_peer(bank).and_then(|peer| peer.min_round_trip_us);

@@ -83,7 +83,7 @@ impl<S: Store> Replica<S> {
             bank,
             is_voter: self.epoch.is_voter(bank),
             is_leader: bank == self.view.leader,
-            committed_bytes: self.peers.committed_bytes,
+            committed_bytes: self.peers.get_committed_bytes(),
         };
         self.inbound.charge_bytes(sender, channel, byte_count, self.now.monotonic_us)
     }
@@ -127,7 +127,7 @@ impl<S: Store> Replica<S> {
         }
         self.send_to(sender, Message::Pong { id, progress: self.get_progress() });
         if self.peers.is_wide_area() && self.uses_relays() {
-            self.send_to(sender, Message::Site(self.peers.site));
+            self.send_to(sender, Message::Site(self.peers.get_site()));
         }
     }
 

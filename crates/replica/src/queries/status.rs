@@ -32,14 +32,14 @@ impl<S: Store> Replica<S> {
 
     pub fn get_status(&self, now: Now) -> NodeStatus {
         let (membership, ledger) = (&self.epoch.membership, &self.chain.ledger);
-        let peers = self.peers.by_bank.iter().map(|(&bank, peer)| PeerStatus {
+        let peers = self.peers.iterate_peers().map(|(bank, peer)| PeerStatus {
             bank,
             is_voter: membership.find_index(bank).is_some(),
-            is_connected: peer.is_connected,
+            is_connected: peer.is_connected(),
             state: peer.get_state(now.monotonic_us),
-            round_trip_us: peer.round_trip_us,
-            epoch: peer.progress.epoch,
-            ledger_size: peer.progress.ledger_size,
+            round_trip_us: peer.get_round_trip_us(),
+            epoch: peer.get_progress().epoch,
+            ledger_size: peer.get_progress().ledger_size,
         });
         let excluded = ledger
             .get_members()

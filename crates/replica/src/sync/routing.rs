@@ -17,7 +17,7 @@ use crate::{
     jobs::Job,
     ordering::chain::get_block_key,
     persistence::{encoded_entries::DecodedEntries, records::Record, table_restore::is_awaiting_table},
-    replica::TICK_US,
+    timers::TICK_US,
 };
 
 /// Waking another thread costs more than decoding this much.
@@ -28,16 +28,13 @@ const MAX_STORED_BYTES_PER_POLL: usize = 512 << 10;
 impl<S: Store> Replica<S> {
     pub(super) fn list_peer_views(&self) -> PeerViews {
         let (own, voters) = (self.get_progress(), self.state_sync.select_voters(&self.epoch.membership));
-        let views = self.peers.by_bank.iter().map(|(&bank, peer)| PeerView {
+        let views = self.peers.iterate_peers().map(|(bank, peer)| PeerView {
             bank,
-            is_connected: peer.is_connected,
+            is_connected: peer.is_connected(),
             is_voter: voters.find_index(bank).is_some(),
-            banned_until_us: peer.banned_until_us,
-            progress: peer.progress,
-            ahead_since_us: peer
-                .claim
-                .filter(|(claim, _)| claim.is_ahead_of(&own))
-                .map(|(_, time_us)| time_us),
+            banned_until_us: peer.get_banned_until_us(),
+            progress: peer.get_progress(),
+            ahead_since_us: peer.find_ahead_since_us(&own),
             deferred_since_us: self.deferred.find_oldest_arrival_us(bank),
             is_sending: self.inbound.is_receiving_from(bank, self.now.monotonic_us),
             has_entry_request: self.entry_transfer.is_awaiting(bank),
@@ -59,7 +56,7 @@ impl<S: Store> Replica<S> {
     }
 
     fn get_fetch_timing(&self) -> FetchTiming {
-        let (now_us, distance_us) = (self.now.monotonic_us, self.peers.distance_us);
+        let (now_us, distance_us) = (self.now.monotonic_us, self.peers.get_distance_us());
         FetchTiming { now_us, distance_us, timeout_us: self.compute_base_timeout_us() }
     }
 
@@ -243,7 +240,7 @@ impl<S: Store> Replica<S> {
     /// Returns when it must run again.
     pub(crate) fn serve_next_sync_request(&mut self) -> Fallible<Option<u64>> {
         let (now_us, server_count) = (self.now.monotonic_us, self.epoch.other_voters.len().max(1) as u64);
-        self.bulk.record_traffic(self.peers.committed_bytes, server_count, now_us);
+        self.bulk.record_traffic(self.peers.get_committed_bytes(), server_count, now_us);
         if let Some(certificate) = self.chain.commit.as_ref().filter(|_| self.has_lanes()) {
             self.serving.record_commit(self.chain.root.get_hash(), certificate);
         }

@@ -1,8 +1,8 @@
 //! Sums the time for which the leader has left work late, so that neither one hiccup nor a run of faulty
 //! leaders costs more than it must.
 
-/// A longer gap between two reviews is this node's own pause.
-const MAX_STEP_US: u64 = 20_000;
+use crate::timers::MAX_TICK_GAP_US;
+
 /// Lateness fades this many times more slowly than it grows.
 const FADE_DIVISOR: u64 = 16;
 /// The backoff falls by a step for this much time in which work is not late without it.
@@ -65,7 +65,7 @@ impl Lateness {
     pub fn record_review(&mut self, review: Review, now_us: u64) -> bool {
         let Review { wait_us, limit_us, tolerance_us, backoff_factor } = review;
         let elapsed_us = now_us - std::mem::replace(&mut self.reviewed_us, now_us);
-        let (step_us, tolerance_us) = (elapsed_us.clamp(1, MAX_STEP_US), tolerance_us * backoff_factor);
+        let (step_us, tolerance_us) = (elapsed_us.clamp(1, MAX_TICK_GAP_US), tolerance_us * backoff_factor);
         let is_late = wait_us >= limit_us * backoff_factor;
         self.late_us = match is_late {
             true => tolerance_us.min(self.late_us + step_us),

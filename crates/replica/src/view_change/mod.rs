@@ -4,6 +4,7 @@
 
 mod backoff;
 mod context;
+mod delays;
 mod handover;
 mod lateness;
 pub(crate) mod pacemaker;

@@ -7,6 +7,7 @@ use meridel_types::{BankId, Rank, TimeoutCertificate, TimeoutStatement, Verified
 
 use super::{
     context::{Leaders, ViewContext},
+    delays::Delays,
     handover::Grant,
     pacemaker::{PendingVote, RequestContext, ViewAction},
     silence::SilenceAction,
@@ -16,14 +17,10 @@ use crate::{
     Fallible, Message, Progress, Replica, Store, Timeout,
     data_path::inline_work::InlineWork,
     ordering::chain::get_block_key,
-    peers::Peers,
+    peers::{Peer, Peers},
     persistence::records::Record,
     state::{EpochState, ViewState},
 };
-
-/// A shorter queueing delay, in both directions together, is jitter.
-const MIN_QUEUE_US: u64 = 10_000;
-const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
 
 struct KnownLeaders<'a> {
     epoch: &'a EpochState,
@@ -46,14 +43,14 @@ impl Leaders for KnownLeaders<'_> {
     }
 
     fn get_round_trip_us(&self, bank: BankId) -> u64 {
-        self.peers.find_peer(bank).and_then(|peer| peer.round_trip_us).unwrap_or(0)
+        self.peers.find_peer(bank).and_then(Peer::get_round_trip_us).unwrap_or(0)
     }
 }
 
 impl<S: Store> Replica<S> {
     fn build_view_context(&self) -> ViewContext {
         let (view, membership) = (self.view.number, &self.epoch.membership);
-        let is_root_in_view = self.chain.root.get_rank().view == view;
+        let (is_root_in_view, delays) = (self.chain.root.get_rank().view == view, self.measure_delays());
         ViewContext {
             now_us: self.now.monotonic_us,
             own_bank: self.config.bank,
@@ -73,10 +70,10 @@ impl<S: Store> Replica<S> {
             has_timed_out: self.epoch.signer.has_timed_out(),
             has_waiting_work: self.has_waiting_work(),
             base_timeout_us: self.compute_base_timeout_us(),
-            round_trip_us: self.peers.round_trip_us,
-            loaded_round_trip_us: self.estimate_round_trip_us(),
-            has_queues: self.has_queues(),
-            committed_bytes: self.peers.committed_bytes,
+            round_trip_us: self.peers.get_round_trip_us(),
+            loaded_round_trip_us: delays.estimate_round_trip_us(),
+            has_queues: delays.has_queues(),
+            committed_bytes: self.peers.get_committed_bytes(),
             block_interval_us: self.choose_block_interval_us(),
             prepare_us: self.pacing.get_prepare_us(),
             resend_interval_us: self.epoch.compute_resend_interval_us(),
@@ -84,25 +81,19 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    fn has_queues(&self) -> bool {
+    fn measure_delays(&self) -> Delays {
         let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
-        inbound_queue_us + outbound_queue_us >= MIN_QUEUE_US
+        Delays {
+            round_trip_us: self.peers.get_round_trip_us(),
+            distance_us: self.peers.get_distance_us(),
+            queue_us: inbound_queue_us + outbound_queue_us,
+            sync_us: self.log.estimate_sync_time_us(self.now.monotonic_us),
+        }
     }
 
-    /// Pings show a new queue only after a round over all voters.
-    fn estimate_round_trip_us(&self) -> u64 {
-        let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
-        self.peers.round_trip_us.max(self.peers.distance_us + inbound_queue_us + outbound_queue_us)
-    }
-
-    /// The timeout follows only what this node measures, so a leader cannot buy time with bytes.
     pub(crate) fn compute_base_timeout_us(&self) -> u64 {
-        let measured_us =
-            4 * (self.estimate_round_trip_us() + self.log.estimate_sync_time_us(self.now.monotonic_us));
-        let size_allowance_us = 1000 * self.epoch.membership.get_voter_count().saturating_sub(32) as u64;
-        1000 * self.config.settings.min_view_timeout_ms
-            + measured_us.min(MAX_MEASURED_ALLOWANCE_US)
-            + size_allowance_us
+        let voter_count = self.epoch.membership.get_voter_count();
+        self.measure_delays().compute_base_timeout_us(self.config.settings.min_view_timeout_ms, voter_count)
     }
 
     pub(crate) fn compute_view_timeout_us(&self) -> u64 {
@@ -157,8 +148,9 @@ impl<S: Store> Replica<S> {
             || self.pacemaker.is_awaiting_commit()
             || self.lanes.has_unordered_batches();
         // The margins are shorter than a block's way through relays, and than the queues of single links under congestion.
-        let has_short_paths =
-            !self.uses_relays() && !self.has_queues() && !self.outbox.is_congested(self.now.monotonic_us);
+        let has_short_paths = !self.uses_relays()
+            && !self.measure_delays().has_queues()
+            && !self.outbox.is_congested(self.now.monotonic_us);
         if !has_work || !has_short_paths || !self.lanes.is_active() || !self.is_following() {
             self.pacemaker.stop_watching_silence();
             return None;
@@ -239,7 +231,7 @@ impl<S: Store> Replica<S> {
 
     fn delay_timeout(&mut self) -> bool {
         let (context, signer) = (self.build_view_context(), &self.epoch.signer);
-        let vote_us = self.peers.quorum_distance_us + self.log.estimate_sync_time_us(context.now_us);
+        let vote_us = self.peers.get_quorum_distance_us() + self.log.estimate_sync_time_us(context.now_us);
         let block = signer.get_prepared().and_then(|prepared| self.chain.find_block(get_block_key(prepared)));
         let vote = block.map(|block| PendingVote {
             height: block.proposal.header.height,

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 pub(crate) use contents::{LaneSchedule, compute_spacing_us};
 use meridel_types::{BankId, SignedBatch};
 
-use crate::{Message, Status, data_path::timing::select_reached_value};
+use crate::{Message, Status, data_path::timing::select_reached_value, timers::MAX_TICK_GAP_US};
 
 /// The least delay rises by one part in this many, to follow clock drift and a longer route.
 const DRIFT_DIVISOR: u64 = 2_000;
@@ -25,8 +25,6 @@ const MIN_PROBED_AGE_US: u64 = 40_000;
 /// Covers the difference between a near and a far voter.
 const STALL_MARGIN_US: u64 = 20_000;
 const STALL_MEMORY_US: u64 = 3_000_000;
-/// Twice the interval of the ticks while work waits.
-const MAX_TICK_GAP_US: u64 = 20_000;
 const MAX_UNECHOED_COUNT: usize = 64;
 /// The copies of a single batch are a burst too, so only one of this many times the target queue shrinks a window.
 const BURST_DIVISOR: u64 = 4;

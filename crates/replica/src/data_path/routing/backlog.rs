@@ -124,7 +124,7 @@ impl<S: Store> Replica<S> {
             limits,
             pacing: &self.pacing,
             transfer: TransferProgress {
-                committed_bytes: self.peers.committed_bytes,
+                committed_bytes: self.peers.get_committed_bytes(),
                 is_uploading_to_leader: self.bulk.has_queued(self.view.leader),
             },
             is_following: self.is_following(),
@@ -144,8 +144,7 @@ impl<S: Store> Replica<S> {
     /// Sends the clients of a node that lags to another one. Their batches may still commit.
     fn release_batches_if_lagging(&mut self) {
         let now_us = self.now.monotonic_us;
-        let voters = self.epoch.other_voters.iter().filter_map(|bank| self.peers.by_bank.get(bank));
-        let sizes = voters.filter(|peer| peer.is_connected).map(|peer| peer.progress.ledger_size);
+        let sizes = self.peers.get_connected_voters(&self.epoch).map(|peer| peer.get_progress().ledger_size);
         let claimed_size =
             select_reached_value(sizes, usize::from(self.epoch.membership.get_fault_bound()) + 1);
         if self.catch_up.record_sizes(self.chain.ledger.get_size(), claimed_size, now_us) {

@@ -232,7 +232,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn feed_observer(&mut self, header: &Header, message: Message) {
         if self.has_lanes() {
             let (membership, observers) = (&self.epoch.membership, &self.epoch.other_observers);
-            let find_progress = |bank| Some(self.peers.by_bank.get(&bank)?.progress);
+            let find_progress = |bank| Some(self.peers.find_peer(bank)?.get_progress());
             let recipients =
                 list_fed_observers(self.config.bank, header, membership, observers, find_progress);
             self.send_message(recipients, message);

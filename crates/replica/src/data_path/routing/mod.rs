@@ -62,11 +62,11 @@ impl PeerView for KnownPeers<'_> {
     }
 
     fn get_distance_us(&self, bank: BankId) -> u64 {
-        self.peers.by_bank.get(&bank).and_then(|peer| peer.min_round_trip_us).unwrap_or(0)
+        self.peers.find_peer(bank).and_then(|peer| peer.get_min_round_trip_us()).unwrap_or(0)
     }
 
     fn get_round_trip_us(&self) -> u64 {
-        self.peers.round_trip_us
+        self.peers.get_round_trip_us()
     }
 }
 
@@ -75,7 +75,7 @@ impl<S: Store> Replica<S> {
         let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
         Timing {
             now_us: self.now.monotonic_us,
-            round_trip_us: self.peers.quorum_distance_us,
+            round_trip_us: self.peers.get_quorum_distance_us(),
             inbound_queue_us,
             outbound_queue_us,
             turn_delay_us: self.packets.get_turn_delay_us(),

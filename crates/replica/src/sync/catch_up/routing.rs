@@ -67,7 +67,7 @@ impl<S: Store> Replica<S> {
         if !self.catch_up.accept_response(sender, response.id) {
             return Ok(());
         }
-        self.peers.by_bank.entry(sender).and_modify(|peer| peer.claim = None);
+        self.peers.clear_claim(sender);
         let get_position = |replica: &Self| {
             let verified_epoch = replica.state_sync.select_voters(&replica.epoch.membership).get_epoch();
             (replica.get_progress(), replica.chain.get_blocks().count(), verified_epoch)
@@ -221,7 +221,7 @@ impl<S: Store> Replica<S> {
         let needs_pings = self.rejoin.handle_root(
             was_detached,
             missing_count,
-            self.peers.distance_us,
+            self.peers.get_distance_us(),
             self.now.monotonic_us,
         );
         if needs_pings && self.has_lanes() && !self.log.is_replaying() {

@@ -22,7 +22,7 @@ use crate::{
         store::ignore_missing_data,
         table_restore::is_awaiting_table,
     },
-    replica::TICK_US,
+    timers::TICK_US,
 };
 
 /// A gap is filled on the thread that votes, so it gets a limited rate.

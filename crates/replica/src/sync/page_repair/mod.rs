@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use meridel_types::BankId;
 
 use super::hedge_delay::HedgeDelay;
-use crate::{RepairStep, StoredRange, nonces::Nonces, replica::TICK_US};
+use crate::{RepairStep, StoredRange, nonces::Nonces, timers::TICK_US};
 
 /// Leaves most of the time for voting.
 const STEP_INTERVAL_US: u64 = 2_000;

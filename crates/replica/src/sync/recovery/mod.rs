@@ -17,7 +17,7 @@ use meridel_types::{
 use self::{context::RecoveryContext, evidence::UnverifiedDisk};
 use crate::{
     Message, Progress, RecoveryAnswer, ordering::chain::Chain, peers::rate_limit::RateLimit,
-    persistence::records::Record, replica::TICK_US, state::Witnesses,
+    persistence::records::Record, state::Witnesses, timers::TICK_US,
 };
 
 /// How often one voter gets witnesses in an epoch, which are up to 200 times as large as its request.

@@ -22,7 +22,7 @@ impl<S: Store> Replica<S> {
         let voters = self
             .peers
             .get_connected_voters(&self.epoch)
-            .map(|peer| (peer.progress.epoch, peer.reported_state));
+            .map(|peer| (peer.get_progress().epoch, peer.get_reported_state()));
         let own = (self.epoch.membership.get_epoch(), self.epoch.membership.get_fault_bound().into());
         self.is_recovering()
             && self.recovery.has_unconfirmed_members(voters, own, self.log.is_replay_suspended())
@@ -86,9 +86,8 @@ impl<S: Store> Replica<S> {
         let until_us = context.now_us + 3 * self.epoch.compute_resend_interval_us();
         if context.progress.ledger_size.saturating_sub(progress.ledger_size)
             > self.config.settings.snapshot_distance
-            && let Some(peer) = self.peers.by_bank.get_mut(&sender)
         {
-            peer.restoring_until_us = until_us;
+            self.peers.record_restore(sender, until_us);
         }
         let request = (sender, nonce, needs_witnesses.then_some(progress.epoch));
         if let Some(answer) = self.recovery.answer_request(request, &self.epoch.witnesses, &context) {

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use meridel_types::BankId;
 
 use super::context::{Leaders, ViewContext};
-use crate::{data_path::timing::select_reached_value, peers::rate_limit::RateLimit};
+use crate::{data_path::timing::select_reached_value, peers::rate_limit::RateLimit, timers::TICK_US};
 
 const MIN_QUIET_US: u64 = 20_000;
 /// The time for an answer to a ping, beyond its round trip.
@@ -26,7 +26,6 @@ const PAUSE_WINDOW_US: u64 = 15_000_000;
 const ALLOWED_PAUSE_PERCENT: u64 = 250;
 /// The share of the view timeout from which a voter reports a leader that answers, but gets nothing committed.
 const STALL_PERCENT: u64 = 60;
-const REVIEW_INTERVAL_US: u64 = 10_000;
 const REPORT_LIFETIME_US: u64 = 100_000;
 /// Reports cause no backoff, so without a budget a first cut that fills a slow link would end every view.
 /// A voter reports this many leaders at once, and one more in each interval.
@@ -244,13 +243,13 @@ impl SilenceDetector {
     fn record_review(&mut self, context: &ViewContext) {
         let now_us = context.now_us;
         self.max_pause_us = context.base_timeout_us;
-        if self.work_since_us.is_some() && now_us > self.next_review_us + REVIEW_INTERVAL_US {
+        if self.work_since_us.is_some() && now_us > self.next_review_us + TICK_US {
             // Answers may be unread, and peers on the same host have paused too.
             self.record_pause(context.own_bank, now_us - self.next_review_us, now_us);
             self.resumed_us = now_us;
         }
         self.work_since_us.get_or_insert(now_us);
-        self.next_review_us = now_us + REVIEW_INTERVAL_US;
+        self.next_review_us = now_us + TICK_US;
         self.window_bytes.advance(now_us / LOAD_WINDOW_US);
         self.window_bytes.values[0] +=
             context.committed_bytes - std::mem::replace(&mut self.committed_bytes, context.committed_bytes);
