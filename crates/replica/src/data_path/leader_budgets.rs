@@ -9,7 +9,7 @@ const MAX_BLOCK_BYTES: u64 = 4 << 20;
 const MAX_DEPTH: u64 = 4;
 /// One batch may exceed a window, so each origin can always have one at the leader.
 const MIN_WINDOW_BYTES: u64 = 512;
-const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
+pub(crate) const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
 const MAX_WINDOW_BYTES: u64 = 2 << 20;
 
 /// The size of the leader's blocks in one view. It follows the time that they take to be prepared.

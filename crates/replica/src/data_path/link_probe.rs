@@ -52,7 +52,7 @@ struct Round {
 
 #[derive(Debug, Default)]
 struct Attempt {
-    /// It has been postponed for too long, and does not yield to work.
+    /// The attempt has been postponed for too long, and does not yield to work.
     is_forced: bool,
     round_index: usize,
     is_repetition: bool,
@@ -202,7 +202,7 @@ mod tests {
     #[derive(Default)]
     struct Link {
         mbit_s: u64,
-        /// They claim that nothing is delayed, and reply first.
+        /// Liars claim that nothing is delayed, and reply first.
         liar_count: usize,
         is_ledger_busy: bool,
         probe: LinkProber,

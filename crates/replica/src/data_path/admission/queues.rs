@@ -4,7 +4,7 @@ use meridel_types::{BankId, Item, SignedBatch};
 
 use super::Origin;
 use crate::{
-    Channel, SizeClass, Work,
+    Channel, MAX_DIRECT_BATCH_BYTES, SizeClass, Work,
     data_path::{
         carrier::{Carrier, SenderRole},
         context::{Action, Context},
@@ -13,9 +13,6 @@ use crate::{
         outbox::{EntryId, Outbox},
     },
 };
-
-/// A larger batch that a lane carries already is not handed off.
-const MAX_HANDED_OFF_COPY_BYTES: usize = 64 << 10;
 
 pub(crate) struct Queues<'a> {
     /// Takes the batches of clients.
@@ -79,8 +76,9 @@ impl Queues<'_> {
         match (origin, item) {
             (Origin::Client(_), Item::Batch(batch)) => {
                 let id = EntryId::from_batch(&batch);
-                let is_copy = batch.get_encoded_length() > MAX_HANDED_OFF_COPY_BYTES
-                    && self.lanes.carries_batch(&batch);
+                // A handoff would upload whole what a lane sends only as a reference.
+                let is_copy =
+                    batch.get_encoded_length() > MAX_DIRECT_BATCH_BYTES && self.lanes.carries_batch(&batch);
                 self.outbox.insert_batch(id, batch, lacks_predecessor, now_us);
                 if is_copy {
                     self.outbox.mark_copy(id);

@@ -7,7 +7,7 @@ use crate::ContentId;
 
 /// A voter that lacks a batch stops at its block. So a batch that has taken this long waits for slower voters.
 const MIN_DELAYED_US: u64 = 1_000_000;
-/// It waits only for those that, at their rate so far, need less than this many times as long as the quorum.
+/// A delayed batch waits only for the voters that, at their rate so far, need less than this many times as long as the quorum.
 const MAX_DELAY_FACTOR: u64 = 3;
 
 #[derive(Debug)]

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// By class, the median queueing delay to the voters at which the window stops growing. Large batches yield.
-const TARGET_QUEUE_US: [u64; 2] = [14_000, 10_000];
+pub(super) const TARGET_QUEUE_US: [u64; 2] = [14_000, 10_000];
 /// A handoff costs at least this much, so a lane whose uplink has a shorter queue keeps its owner's batches.
 const PREFERENCE_QUEUE_US: u64 = 4_000;
 const USUAL_INTERVAL_US: u64 = 20_000;
@@ -34,7 +34,8 @@ const MAX_WINDOWS_IN_FLIGHT: u64 = 4;
 const MIN_IN_FLIGHT_BYTES: u64 = 64 << 10;
 const MAX_MESSAGE_BYTES: u64 = 512 << 10;
 /// A whole window for every voter at once drains before the next is sent, so most samples would miss its queue.
-const LARGE_PACKETS_PER_WINDOW: u64 = 4;
+/// A node also passes on only whole messages of a forwarded batch.
+pub(super) const LARGE_MESSAGES_PER_WINDOW: u64 = 4;
 /// Bounds what a peer gains by claiming losses.
 const MIN_REWIND_INTERVAL_US: u64 = 100_000;
 
@@ -277,7 +278,7 @@ impl Sender {
         let mut window_end = base.min(self.get_quorum_end(lane)) + window_bytes;
         if self.class == SizeClass::Large {
             window_end =
-                window_end.min(start + MIN_WINDOW_BYTES.max(window_bytes / LARGE_PACKETS_PER_WINDOW));
+                window_end.min(start + MIN_WINDOW_BYTES.max(window_bytes / LARGE_MESSAGES_PER_WINDOW));
         }
         let max_end = base + MIN_IN_FLIGHT_BYTES.max(MAX_WINDOWS_IN_FLIGHT * window_bytes);
         let end = window_end.max(self.named_end).min(max_end).min(direct_end).min(start + MAX_MESSAGE_BYTES);

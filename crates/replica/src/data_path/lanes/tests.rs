@@ -2,7 +2,7 @@ use meridel_ledger::BatchRecords;
 use meridel_types::{Item, encode, testing::TEST_TIME_MS};
 
 use super::*;
-use crate::data_path::component_tests::support::*;
+use crate::{LaneData, data_path::component_tests::support::*};
 
 const OWNER: usize = 0;
 const LEADER: usize = 1;

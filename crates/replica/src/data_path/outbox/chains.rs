@@ -125,30 +125,6 @@ impl Outbox {
         self.entries.find_entry(id)?.awaited_key
     }
 
-    /// Returns the large entry with the oldest placement among those that wait for no predecessor.
-    pub fn find_oldest_large_entry(&self) -> Option<EntryId> {
-        let is_orderable = |placement: &&_| {
-            self.find_placed(placement).is_some_and(|(entry, _)| entry.awaited_key.is_none())
-        };
-        self.classes[SizeClass::Large as usize].placements.iter().find(is_orderable).map(|(_, id)| *id)
-    }
-
-    /// Returns when this node has placed the content of `batch`, if that is small.
-    pub fn find_small_placement_us(&self, batch: &SignedBatch) -> Option<u64> {
-        let entry = self.entries.find_entry(&self.entries.find_content(batch.get_content_hash())?)?;
-        let State::Placed { placed_us, .. } = entry.state else { return None };
-        (SizeClass::from_batch(batch) == SizeClass::Small).then_some(placed_us)
-    }
-
-    /// Returns since when the oldest small placement after `time_us` has been timed.
-    pub fn find_wait_start_us(&self, time_us: u64) -> Option<u64> {
-        let placements = &self.classes[SizeClass::Small as usize].placements;
-        let mut later =
-            placements.range(placements.partition_point(|(placed_us, _)| *placed_us <= time_us)..);
-        let (placed_us, _) = later.find(|placement| self.find_placed(placement).is_some())?;
-        Some(self.timers_started_us.max(*placed_us))
-    }
-
     /// Records what the committed ledger says about an entry's predecessor.
     pub fn update_predecessor(&mut self, id: EntryId, lacks_predecessor: bool, now_us: u64) {
         self.entries.set_lacks_predecessor(id, lacks_predecessor);

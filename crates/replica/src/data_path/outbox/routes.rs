@@ -18,8 +18,6 @@ const LOCAL_PENALTY_BYTES: u64 = 512 << 10;
 const CHAIN_PREFERENCE_BYTES: u64 = 128 << 10;
 /// Ranks a carrier that stalls or withholds its lane behind a saturated one.
 const UNRELIABLE_PENALTY_BYTES: u64 = 4 << 20;
-/// Without lanes, the blocks of small batches that an origin without recent commits may have at the leader.
-const UNPROVEN_BLOCK_COUNT: u64 = 2;
 
 /// What this node knows against the owner of a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,8 +80,7 @@ impl Outbox {
         routes
     }
 
-    /// Returns the only route of an epoch without lanes. The window is sized for blocks that grow. If `block_bytes`
-    /// keeps them small, it would hold a minute of this node's share under overload, none of which can be refused.
+    /// Returns the only route of an epoch without lanes, whose blocks have at most `block_bytes`.
     pub fn build_leader_route(
         &self,
         leader: BankId,
@@ -91,11 +88,7 @@ impl Outbox {
         block_bytes: u64,
         now_us: u64,
     ) -> Route {
-        let mut limit_bytes = self.handoff_window.get_byte_count();
-        if class == SizeClass::Small {
-            let unproven_bytes = UNPROVEN_BLOCK_COUNT * block_bytes.clamp(1, limit_bytes);
-            limit_bytes = limit_bytes.min(unproven_bytes + self.count_recent_handoff_bytes(now_us));
-        }
+        let limit_bytes = self.handoff_limits.compute_leader_bytes(class, block_bytes, now_us);
         let grant_bytes = limit_bytes.saturating_sub(self.carriers.get_open_bytes(leader, class));
         Route { carrier: leader, cost_bytes: 0, grant_bytes }
     }

@@ -1,4 +1,6 @@
-use super::*;
+use meridel_types::ErrorCode;
+
+use super::{overload::MAX_OTHER_BYTES, placement::MAX_HANDOFF_AGE_US, *};
 use crate::data_path::component_tests::support::*;
 
 const TIMEOUT_US: u64 = 200_000;
@@ -356,7 +358,7 @@ fn large_batches_restore_the_handoff_window_after_a_stall_without_lanes() {
     let mut outbox = build_outbox(&batches);
     outbox.enter_epoch(false, QUORUMS.fault_bound);
     outbox.set_conditions(false, TIMEOUT_US);
-    (0..4).for_each(|_| outbox.handoff_window.record_stall(151, 0, false));
+    (0..4).for_each(|_| outbox.handoff_limits.record_stall(0, 151, false, TIMEOUT_US, 0));
     let placed_counts = Vec::from_iter((0..6).map(|round| {
         let route = outbox.build_leader_route(get_bank(1), SizeClass::Large, 1, 0);
         let placed = outbox.place_batches(SizeClass::Large, vec![route], round * 50_000);

@@ -9,10 +9,12 @@ use std::collections::{BTreeMap, VecDeque};
 pub(crate) use contents::{LaneSchedule, compute_spacing_us};
 use meridel_types::{BankId, SignedBatch};
 
-use crate::{Message, Status, data_path::timing::select_reached_value, timers::MAX_TICK_GAP_US};
+use crate::{
+    Message, Status,
+    data_path::timing::{LeastDelay, select_reached_value},
+    timers::MAX_TICK_GAP_US,
+};
 
-/// The least delay rises by one part in this many, to follow clock drift and a longer route.
-const DRIFT_DIVISOR: u64 = 2_000;
 /// An older sample counts as an empty queue.
 const MAX_SAMPLE_AGE_US: u64 = 500_000;
 /// A status that is older than the newest one by more than this shows that the peer has stated a false time.
@@ -28,27 +30,6 @@ const STALL_MEMORY_US: u64 = 3_000_000;
 const MAX_UNECHOED_COUNT: usize = 64;
 /// The copies of a single batch are a burst too, so only one of this many times the target queue shrinks a window.
 const BURST_DIVISOR: u64 = 4;
-
-/// The least one-way delay of a path, with the offset between the clocks, and when it was seen.
-#[derive(Clone, Copy, Debug, Default)]
-struct LeastDelay(Option<(i128, u64)>);
-
-impl LeastDelay {
-    /// Returns the part of `delay_us` that is above the least delay.
-    fn measure_excess_us(&self, delay_us: i128, now_us: u64) -> u64 {
-        let least_us = self.0.map(|(us, seen_us)| us + i128::from((now_us - seen_us) / DRIFT_DIVISOR));
-        least_us.map_or(0, |least_us| (delay_us - least_us).clamp(0, u32::MAX.into()) as u64)
-    }
-
-    /// Returns the queueing delay of the sample.
-    fn record_sample(&mut self, delay_us: i128, now_us: u64) -> u64 {
-        let excess_us = self.measure_excess_us(delay_us, now_us);
-        if excess_us == 0 {
-            self.0 = Some((delay_us, now_us));
-        }
-        excess_us
-    }
-}
 
 #[derive(Debug, Default)]
 struct Path {

@@ -2,10 +2,10 @@
 
 use meridel_types::{BatchKey, Hash, SignedBatch};
 
+use crate::data_path::lanes::LARGE_BATCH_RETENTION_US;
+
 /// The leader spreads at most this many batches at once, so every voter has room for them.
 pub(super) const MAX_STAGED_COUNT: usize = 8;
-/// A batch that no leader has listed for this long is dropped.
-const RETENTION_US: u64 = 30_000_000;
 
 /// Names a staged batch. It covers the conditions and the signature too, because a block's payload hash does.
 pub fn compute_batch_hash(batch: &SignedBatch) -> Hash {
@@ -84,7 +84,7 @@ impl Cache {
             if cached.is_listed {
                 cached.listed_us = now_us;
             }
-            now_us < cached.listed_us + RETENTION_US
+            now_us < cached.listed_us + LARGE_BATCH_RETENTION_US
         });
     }
 

@@ -15,7 +15,7 @@ use crate::{
         inline_work::{Duty, InlineWork},
         item_checker::ItemChecker,
         lanes::{Lanes, MAX_LARGE_BATCH_BYTES, compute_metering_us},
-        outbox::Outbox,
+        outbox::{Outbox, QUEUED_TIMEOUT_US},
         pacing::Pacing,
         staging::{Staging, TransferProgress},
         timing::Timing,
@@ -24,8 +24,6 @@ use crate::{
 
 /// An own lane that has stalled for this many timeouts of waiting work starts again.
 const RESTART_TIMEOUT_COUNT: u64 = 3;
-/// On full links of 10 Mbit/s, one of 31 lanes can take this long for a few batches.
-const MIN_CONGESTED_STARVATION_US: u64 = 2_500_000;
 /// A batch waits this many view timeouts for a predecessor that this node has not seen.
 const PREDECESSOR_TIMEOUT_COUNT: u64 = 2;
 /// A backoff does not fall while the ledger is idle.
@@ -194,7 +192,7 @@ impl WaitMonitor {
         // A copy for every voter helps against neither a silent leader nor full links.
         let mut starved_us = limits.timeout_us.max(context.timing.timeout_us * 3 / 2);
         if outbox.is_congested(now_us) {
-            starved_us = MIN_CONGESTED_STARVATION_US.max(3 * starved_us);
+            starved_us = QUEUED_TIMEOUT_US.max(3 * starved_us);
         }
         for id in outbox.find_starved_entries(starved_us, now_us) {
             self.next_starvation_check_us = now_us + limits.timeout_us / 4;

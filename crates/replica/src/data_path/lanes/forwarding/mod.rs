@@ -16,6 +16,7 @@ pub(crate) use content::{Content, ForgedChunks};
 use meridel_types::BankId;
 use uploads::Uploads;
 
+use super::LARGE_BATCH_RETENTION_US;
 use crate::{ChunkRequest, Chunks, ContentId, Message, data_path::timing::Timing};
 
 /// A source may fall behind its rate by this time, two round trips and two chunks, for each of its hops from the owner.
@@ -30,8 +31,7 @@ const MAX_IDLE_QUEUE_US: u64 = 3_000;
 const MIN_IDLE_US: u64 = 1_000_000;
 /// An owner is the last source, and is asked again only after this long without a chunk.
 const MIN_REPEAT_INTERVAL_US: u64 = 500_000;
-/// A batch that no lane needs is kept for slower voters, a later copy in another lane, and the next epoch.
-const RETENTION_US: u64 = 30_000_000;
+/// The limit for the batches that no lane needs.
 const MAX_RETAINED_BYTES: usize = 32 << 20;
 
 /// A batch that the lane of `owner` lacks.
@@ -279,7 +279,7 @@ impl Forwarding {
             unused.sort_unstable();
         }
         for (used_us, id) in unused {
-            if byte_count > MAX_RETAINED_BYTES || now_us >= used_us + RETENTION_US {
+            if byte_count > MAX_RETAINED_BYTES || now_us >= used_us + LARGE_BATCH_RETENTION_US {
                 byte_count -= id.length as usize;
                 self.entries.remove(&id);
             }

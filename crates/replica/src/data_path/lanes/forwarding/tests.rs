@@ -184,7 +184,9 @@ fn a_disconnected_or_forging_source_is_replaced_at_once() {
 
 #[test]
 fn a_download_resumes_within_the_retention() {
-    for (pause_us, expected_offset) in [(RETENTION_US - 1, CHUNK_BYTES as u32), (RETENTION_US, 0)] {
+    for (pause_us, expected_offset) in
+        [(LARGE_BATCH_RETENTION_US - 1, CHUNK_BYTES as u32), (LARGE_BATCH_RETENTION_US, 0)]
+    {
         let mut leaf = Leaf::new();
         leaf.poll_restarts(0);
         leaf.receive_chunks(leaf.ancestors[2], CHUNK_BYTES, 0);

@@ -6,21 +6,19 @@ use meridel_types::BankId;
 
 use super::content::{CHUNK_BYTES, Content};
 use crate::{
-    ChunkRequest, Chunks, ContentId,
-    data_path::{timing::Timing, window::Window},
+    ChunkRequest, Chunks, ContentId, SizeClass,
+    data_path::{
+        lanes::sender::{LARGE_MESSAGES_PER_WINDOW, TARGET_QUEUE_US},
+        timing::{LeastDelay, Timing},
+        window::Window,
+    },
 };
 
-/// That of the large lanes, which yield to the small ones.
-const TARGET_QUEUE_US: u64 = 10_000;
 /// A window multiplies only while even its newest sample is below this.
 const MAX_RAMP_QUEUE_US: u64 = 2_000;
 const QUEUE_SAMPLE_COUNT: usize = 4;
-/// The least delay rises by one part in this many, to follow clock drift and a longer route.
-const DRIFT_DIVISOR: u64 = 2_000;
 const INITIAL_WINDOW_BYTES: u64 = 16 << 10;
 const MAX_WINDOW_BYTES: u64 = 1 << 20;
-/// A node passes on only whole messages, and each acknowledgment is a sample of the delay.
-const MESSAGES_PER_WINDOW: u64 = 4;
 const MAX_MESSAGE_BYTES: u64 = 64 << 10;
 const MAX_REQUEST_COUNT: usize = 128;
 /// A request ends if its sender is silent for this long. It repeats the request earlier if it still waits.
@@ -52,8 +50,7 @@ struct Link {
     /// In the order of their next turns.
     uploads: VecDeque<Upload>,
     window: Window,
-    /// The least one-way delay to the requester, with the offset between the clocks, and when it was seen.
-    least_delay: Option<(i128, u64)>,
+    least_delay: LeastDelay,
     /// The newest samples of the queue. Their minimum is its standing part, without the bursts of votes.
     queues_us: [u64; QUEUE_SAMPLE_COUNT],
     used_us: u64,
@@ -71,14 +68,8 @@ impl Link {
     }
 
     fn adjust_window(&mut self, acknowledged_bytes: u64, delay_us: i128, timing: &Timing) {
-        let drifted_us =
-            self.least_delay.map(|(us, seen_us)| us + i128::from((timing.now_us - seen_us) / DRIFT_DIVISOR));
-        if drifted_us.is_none_or(|least_us| delay_us <= least_us) {
-            self.least_delay = Some((delay_us, timing.now_us));
-        }
         self.queues_us.rotate_right(1);
-        self.queues_us[0] =
-            drifted_us.map_or(0, |least_us| (delay_us - least_us).clamp(0, u32::MAX.into()) as u64);
+        self.queues_us[0] = self.least_delay.record_sample(delay_us, timing.now_us);
         let used_bytes = self.count_in_flight_bytes() + acknowledged_bytes;
         if 2 * used_bytes >= self.window.get_size() {
             self.window.allow_growth(acknowledged_bytes);
@@ -89,7 +80,12 @@ impl Link {
         }
         // The requester can acknowledge early, but cannot hide a queue that most voters see.
         let queue_us = self.queues_us.into_iter().fold(u64::MAX, u64::min).max(timing.outbound_queue_us);
-        self.window.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US);
+        self.window.adjust(
+            timing.now_us,
+            timing.round_trip_us,
+            queue_us,
+            TARGET_QUEUE_US[SizeClass::Large as usize],
+        );
     }
 
     fn take_chunks<'a>(
@@ -99,7 +95,7 @@ impl Link {
     ) -> Option<Chunks> {
         let window_bytes = self.window.get_size();
         let free_bytes = window_bytes.checked_sub(self.count_in_flight_bytes() + CHUNK_BYTES as u64 / 2)?;
-        let max_bytes = free_bytes.min(window_bytes / MESSAGES_PER_WINDOW).min(MAX_MESSAGE_BYTES);
+        let max_bytes = free_bytes.min(window_bytes / LARGE_MESSAGES_PER_WINDOW).min(MAX_MESSAGE_BYTES);
         let (index, chunks) = self.uploads.iter().enumerate().find_map(|(index, upload)| {
             let allowed_bytes =
                 2 * u64::from(upload.id.length) + (now_us - upload.started_us) / 1000 * REPEATED_BYTES_PER_MS;
@@ -140,7 +136,7 @@ impl Uploads {
                 Link {
                     uploads,
                     window,
-                    least_delay: None,
+                    least_delay: LeastDelay::default(),
                     queues_us: [0; QUEUE_SAMPLE_COUNT],
                     used_us: now_us,
                 },

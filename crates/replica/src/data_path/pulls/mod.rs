@@ -1,13 +1,14 @@
-//! Blocks that this node cannot rebuild yet, the requests for what they lack, and the answers to such requests.
+//! Blocks that this node cannot rebuild yet, and the requests for what they lack.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+mod server;
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::VerifiedJustification;
 use meridel_ledger::Ledger;
-use meridel_types::{BankId, Hash, SignedBatch};
+use meridel_types::{BankId, SignedBatch};
+pub(crate) use server::KEPT_BLOCK_COUNT;
+use server::{KEPT_BYTES, KeptBlock, PullServer};
 
 use crate::{
     Cut, LaneId, LaneRange, Message, Proposal, PullRequest, PullResponse,
@@ -34,14 +35,6 @@ const MAX_DOUBLING_COUNT: u32 = 5;
 const MAX_PULLED_BLOCK_COUNT: usize = 32;
 /// For a block above one that is being pulled. On a full link each further request would only add a copy.
 const MAX_EARLY_ATTEMPT_COUNT: u32 = 2;
-/// A source may have committed a block by the time that the request arrives.
-pub(crate) const KEPT_BLOCK_COUNT: usize = 64;
-/// At 100 MB/s these last for a view timeout, after which a requester catches up instead.
-const KEPT_BYTES: usize = 32 << 20;
-/// Over all sources, a voter can pull this many copies of the ledger's traffic. The few of its own site must suffice.
-const COPY_COUNT: u64 = 12;
-const BURST_BYTES: u64 = 256 << 10;
-const SERVED_BYTES_PER_MS: u64 = 32;
 
 /// A cut with the batches of each of its ranges.
 type CompleteCut = (BlockKey, Arc<Cut>, Option<VerifiedJustification>, Vec<RangeContent>);
@@ -81,22 +74,8 @@ impl MissingBlock {
     }
 }
 
-#[derive(Debug)]
-pub(crate) struct KeptBlock {
-    key: BlockKey,
-    /// With its justification.
-    proposal: Arc<Proposal>,
-    /// Each with the number of requests for it.
-    contents: Vec<(RangeContent, usize)>,
-    byte_count: usize,
-    /// Each requester is served ranges once, and the whole block once.
-    served: Vec<(BankId, bool)>,
-}
-
 #[derive(Clone, Copy, Debug, Default)]
 struct PeerState {
-    /// The allowance up to which this peer has been served.
-    served_bytes: u64,
     /// The requests of this node that it has not answered.
     open_count: usize,
     asked_us: u64,
@@ -116,10 +95,7 @@ pub(crate) struct Pulls {
     /// By voter index.
     owners: Vec<BankId>,
     missing: BTreeMap<BlockKey, MissingBlock>,
-    kept: VecDeque<KeptBlock>,
-    kept_bytes: usize,
-    /// What the ledger's traffic has allowed each requester.
-    earned_bytes: u64,
+    server: PullServer,
     peers: BTreeMap<BankId, PeerState>,
     /// The leader has sent this node a false cut, so its blocks are pulled whole and in parallel.
     are_cuts_false: bool,
@@ -133,14 +109,12 @@ fn is_withheld(scores: &BTreeMap<LaneId, u8>, lane: LaneId) -> bool {
 
 impl Pulls {
     pub fn new(quorums: Quorums) -> Self {
-        let (missing, kept, peers) = Default::default();
+        let (missing, peers) = Default::default();
         Self {
             quorums,
             owners: Vec::new(),
             missing,
-            kept,
-            kept_bytes: 0,
-            earned_bytes: 0,
+            server: PullServer::new(quorums),
             peers,
             are_cuts_false: false,
             pull_scores: BTreeMap::new(),
@@ -430,7 +404,6 @@ impl Pulls {
         contents: Vec<RangeContent>,
         byte_count: usize,
     ) -> (Vec<KeptBlock>, usize) {
-        self.earned_bytes += COPY_COUNT * byte_count as u64 / self.quorums.voter_count as u64;
         for RangeContent { range, is_held, .. } in &contents {
             match (self.pull_scores.get_mut(&range.lane), is_held) {
                 (Some(score), true) => *score = score.saturating_sub(1),
@@ -439,56 +412,16 @@ impl Pulls {
                 (None, false) => _ = self.pull_scores.insert(range.lane, 2),
             }
         }
-        // The ranges also hold the batches that the block has skipped.
-        let byte_count = byte_count.max(contents.iter().map(|content| content.range.length as usize).sum());
-        self.kept_bytes += byte_count;
-        let contents = contents.into_iter().map(|content| (content, 0)).collect();
-        self.kept.push_front(KeptBlock { key, proposal, contents, byte_count, served: Vec::new() });
-        let (mut displaced, previous_bytes) = (Vec::new(), self.kept_bytes);
-        while (self.kept.len() > KEPT_BLOCK_COUNT || self.kept_bytes > KEPT_BYTES)
-            && let Some(block) = self.kept.pop_back()
-        {
-            self.kept_bytes -= block.byte_count;
-            displaced.push(block);
-        }
-        (displaced, previous_bytes - self.kept_bytes)
+        self.server.keep_block(key, proposal, contents, byte_count)
     }
 
-    /// Returns the response to a voter, and the ranges in it that more than f others have pulled too.
+    /// See [`PullServer::serve_request`].
     pub fn serve_request(
         &mut self,
         requester: BankId,
         request: &PullRequest,
         now_us: u64,
     ) -> (Message, Vec<LaneRange>) {
-        let &PullRequest { height, hash, .. } = request;
-        let build_response =
-            |hash: Hash, ranges| Message::PullResponse(Arc::new(PullResponse { height, hash, ranges }));
-        let allowance_bytes = self.earned_bytes + now_us / 1000 * SERVED_BYTES_PER_MS;
-        let peer = self.peers.entry(requester).or_default();
-        peer.served_bytes = peer.served_bytes.max(allowance_bytes);
-        let block = self.kept.iter_mut().find(|block| block.key == (height, hash));
-        let service = (requester, request.ranges.is_empty());
-        let Some(block) = block.filter(|block| {
-            peer.served_bytes < allowance_bytes + BURST_BYTES && !block.served.contains(&service)
-        }) else {
-            return (build_response(hash, Vec::new()), Vec::new());
-        };
-        block.served.push(service);
-        let (mut ranges, mut popular) = (Vec::new(), Vec::new());
-        let requested = &request.ranges[..request.ranges.len().min(block.contents.len())];
-        for (content, request_count) in
-            block.contents.iter_mut().filter(|(content, _)| requested.contains(&content.range))
-        {
-            *request_count += 1;
-            popular.extend((*request_count > self.quorums.fault_bound).then_some(content.range));
-            ranges.push((content.range, content.batches.clone()));
-        }
-        let message = match ranges.len() {
-            count if count > 0 && count == request.ranges.len() => build_response(hash, ranges),
-            _ => Message::Proposal(Arc::clone(&block.proposal)),
-        };
-        peer.served_bytes += message.compute_encoded_length() as u64;
-        (message, popular)
+        self.server.serve_request(requester, request, now_us)
     }
 }
