@@ -2,7 +2,9 @@
 
 mod bulk;
 mod carrier;
+mod cuts;
 mod inline_work;
 mod pacing;
+mod placement;
 mod pulls;
 pub(crate) mod support;

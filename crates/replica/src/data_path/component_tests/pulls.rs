@@ -4,10 +4,10 @@ use meridel_types::{BankId, Hash, Header, Payload};
 
 use super::support::*;
 use crate::{
-    Cut, LaneId, LaneRange, Message, Proposal, PullRequest, SizeClass, VoteRouting,
+    Cut, LaneId, LaneRange, Message, Proposal, PullRequest, PullResponse, SizeClass, VoteRouting,
     data_path::{
         lanes::{Lanes, RangeContent},
-        pulls::Pulls,
+        pulls::{InvalidRange, Pulls},
         timing::Timing,
     },
     ordering::chain::BlockKey,
@@ -216,4 +216,23 @@ fn without_responses_only_the_first_missing_block_is_requested_again_and_again()
     assert_eq!([1, 2, 3, 4].map(|step| count_requests(&mut pulls, step)), [8, 8, 1, 1]);
     pulls.remove_block(KEY);
     assert_eq!(count_requests(&mut pulls, 4), 1);
+}
+
+#[test]
+fn a_pulled_range_counts_only_from_an_asked_source_with_its_length_and_signatures() {
+    let RangeContent { range, batches, .. } = build_content(2, 1);
+    let forged = CONSORTIUM.build_batch(2, "a", &[(3, 1)]).sign(&CONSORTIUM.secrets[1].payment_key);
+    // The sender, its batches, the result, and whether the cut is then complete. Only the leader has been asked.
+    for (sender, batches, expected, is_complete) in [
+        (LEADER, batches.clone(), Ok(()), true),
+        (3, batches, Ok(()), false),
+        (LEADER, vec![build_batch(2, "a", 2)], Err(InvalidRange), false),
+        (LEADER, vec![forged], Err(InvalidRange), false),
+    ] {
+        let (mut pulls, lanes) = (build_lacking_pulls(&[]), build_lanes());
+        take_requests(&mut pulls, build_timing(STEP_US));
+        let response = PullResponse { height: KEY.0, hash: KEY.1, ranges: vec![(range, batches)] };
+        assert_eq!(pulls.handle_response(get_bank(sender), &response, &lanes, &build_ledger()), expected);
+        assert_eq!(pulls.find_complete_cut(&lanes, |_| true).is_some(), is_complete, "{sender}");
+    }
 }
