@@ -308,6 +308,11 @@ Commit 5ea14443 with the targets as variables. Three rounds of 10 s, in a rotati
 **It did.** The old target again drew the most steal, so part of the difference is luck. But at 1.3 stolen cores it refused 23% against 4.7%, and at 0.7 it refused 5% against none.
 Both targets now triple at high rates: [the simulated gain and cost](windows-follow-load.md#stalls-that-look-like-queues). More voters fall behind when the ledger does not wait for them, and their banks keep p99 above 1 s.
 
+## Question 14
+
+What does the release take at peak on five sites, beside 0.4.0, the baseline and Jolteon: with 4, 13 and 31 voters, on 100 Mbit/s, and with 5,000 members? On one machine the shared disk decides p99, and packets cost nothing.
+31 machines of 2 cores answer that. The rates above peak then need 31 of 8 cores, with every program on the same ones: where does each end, and what do a paused site, a paused voter and twice the capacity cost with the new targets?
+
 ## What stands in the way
 
 The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 2 times that, and p99 2.8 to 5.6 times in short runs and 27 times in the one of a minute.
