@@ -26,7 +26,7 @@ impl CutPreview {
 #[derive(Debug, Default)]
 pub(crate) struct Previews {
     waiting: Option<Arc<CutPreview>>,
-    /// That of the newest preview with a job. A leader gets one job for each height, so false previews at most
+    /// The rank of the newest preview with a job. A leader gets one job for each height, so false previews at most
     /// double a voter's work.
     last_rank: Option<(u64, u64, u64)>,
     executed: Option<(Arc<CutPreview>, Box<AssembledBlock>)>,

@@ -11,3 +11,5 @@ pub(crate) mod storage;
 pub(crate) mod store;
 pub(crate) mod table;
 pub(crate) mod table_restore;
+#[cfg(test)]
+pub(crate) mod tests;

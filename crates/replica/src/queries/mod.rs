@@ -6,3 +6,5 @@ pub(crate) mod reads;
 pub(crate) mod requests;
 mod routing;
 mod status;
+#[cfg(test)]
+mod tests;

@@ -16,3 +16,7 @@ pub(crate) mod replay;
 mod routing;
 pub(crate) mod serving;
 pub(crate) mod state_sync;
+
+/// The limits of the pause before a peer that has failed gets another request for blocks or entries.
+const MIN_BACKOFF_US: u64 = 50_000;
+const MAX_BACKOFF_US: u64 = 1_000_000;

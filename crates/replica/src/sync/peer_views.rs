@@ -47,3 +47,35 @@ impl PeerViews {
         select_reached_value(voters.map(|peer| peer.progress.ledger_size), voter_count)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl PeerViews {
+        /// Returns the idle, connected voters 1 to 3, and member 4 without a vote.
+        pub fn from_progress(progress: Progress) -> Self {
+            let build_view = |index| PeerView {
+                bank: BankId::from_devnet_index(index),
+                is_connected: true,
+                is_voter: index < 4,
+                banned_until_us: 0,
+                progress,
+                ahead_since_us: None,
+                deferred_since_us: None,
+                is_sending: false,
+                has_entry_request: false,
+            };
+            Self((1..=4).map(build_view).collect())
+        }
+    }
+
+    #[test]
+    fn only_connected_voters_claim_a_size() {
+        let mut peers = PeerViews::from_progress(Progress::default());
+        std::iter::zip(&mut peers.0, [10, 20, 30, 40])
+            .for_each(|(peer, size)| peer.progress.ledger_size = size);
+        peers.0[2].is_connected = false;
+        assert_eq!([1, 2, 3].map(|voter_count| peers.compute_claimed_size(voter_count)), [20, 10, 0]);
+    }
+}

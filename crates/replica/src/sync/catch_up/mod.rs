@@ -3,20 +3,20 @@
 
 pub(crate) mod pages;
 mod routing;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 
 use meridel_types::BankId;
 
 use super::{
+    MAX_BACKOFF_US, MIN_BACKOFF_US,
     hedge_delay::HedgeDelay,
     lag::Lag,
     peer_views::{PeerView, PeerViews},
 };
 use crate::{Progress, data_path::pulls::KEPT_BLOCK_COUNT, nonces::Nonces, peers::Backoff};
-
-const MIN_BACKOFF_US: u64 = 50_000;
-const MAX_BACKOFF_US: u64 = 1_000_000;
 
 /// The state of an attached replica at one moment.
 #[derive(Clone, Copy, Debug)]

@@ -2,6 +2,9 @@
 //! that a detached chain has yet to execute, those of a gap in the history, and those of the duplicate window that
 //! the archive does not supply.
 
+#[cfg(test)]
+mod tests;
+
 use std::ops::Range;
 
 use meridel_types::{BankId, Certificate, Error, Membership, Verified, merkle::verify_consistency};

@@ -3,10 +3,12 @@
 use std::{collections::VecDeque, ops::Range};
 
 use super::Target;
-use crate::{EntryRequest, peers::Backoff};
+use crate::{
+    EntryRequest,
+    peers::Backoff,
+    sync::{MAX_BACKOFF_US, MIN_BACKOFF_US},
+};
 
-const MIN_BACKOFF_US: u64 = 50_000;
-const MAX_BACKOFF_US: u64 = 1_000_000;
 /// A server queues this many requests of one peer.
 pub(crate) const MAX_REQUESTS_PER_PEER: usize = 64;
 const MAX_FAILURE_COUNT: u32 = 6;

@@ -1,5 +1,8 @@
 //! Fetches the bytes that the store needs to repair damaged pages. The store verifies them.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 
 use meridel_types::BankId;

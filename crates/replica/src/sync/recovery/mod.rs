@@ -4,6 +4,8 @@
 mod context;
 mod evidence;
 mod routing;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 

@@ -3,6 +3,8 @@
 //! Each voter gets an equal part of that share, and all members without a vote together get one.
 
 pub(super) mod responses;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -2,6 +2,8 @@
 
 mod duplicate_window;
 mod routing;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
