@@ -27,7 +27,7 @@ impl<S: Store> Replica<S> {
     /// Commits a held block and its ancestors.
     pub(crate) fn commit_block(&mut self, certificate: Verified<Certificate>) -> Fallible {
         self.detect_data_loss(Some(&certificate))?;
-        self.log_branch(&certificate.header)?;
+        self.log.append_branch(&mut self.storage, &mut self.chain, &certificate.header)?;
         self.append_record(&Record::Commit(certificate.to_arc()))?;
         self.inform_signer(&certificate);
         self.publish_conflicting_proposal(&certificate.header);

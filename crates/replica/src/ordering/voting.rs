@@ -263,7 +263,7 @@ impl<S: Store> Replica<S> {
     /// Logs and keeps a certificate on a held block, if it is the highest.
     pub(crate) fn raise_highest(&mut self, certificate: &Verified<Certificate>) -> Fallible {
         if self.epoch.is_new_certificate(&self.chain, StatementKind::Prepare, certificate.header.get_rank()) {
-            self.log_branch(&certificate.header)?;
+            self.log.append_branch(&mut self.storage, &mut self.chain, &certificate.header)?;
             self.append_record(&Record::Highest(certificate.to_arc()))?;
             self.inform_signer(certificate);
         }

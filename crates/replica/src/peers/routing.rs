@@ -15,6 +15,7 @@ use super::{
 use crate::{
     Channel, Fallible, Fragment, Message, Output, Progress, Replica, Store,
     ordering::{chain::compute_block_key, deferred::DeferredMessage},
+    queries::status::compute_phase,
     replica::Disposition,
 };
 
@@ -173,7 +174,7 @@ impl<S: Store> Replica<S> {
         let observer_key = self.epoch.find_observer_key(&self.config.voting_keys);
         OwnCondition {
             progress: self.get_progress(),
-            phase: self.get_phase(),
+            phase: compute_phase(&self.chain, &self.epoch.signer),
             is_recovering,
             has_lost_data: self.recovery.get_data_loss_id().is_some(),
             has_full_history: !is_recovering

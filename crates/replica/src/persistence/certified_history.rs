@@ -6,10 +6,11 @@ use meridel_types::{Certificate, Entry, EpochLink, Receipt, Verified};
 
 use super::{
     history::{HistoryReader, PAGE_BYTES},
+    storage::Storage,
     store::ignore_missing_data,
 };
 use crate::{
-    EntryRange, EntryRequest, Fallible, History, NewerCommit, StoreError,
+    EntryRange, EntryRequest, Fallible, History, NewerCommit, StoreError, ordering::chain::Chain,
     sync::fetcher::MAX_ENTRIES_PER_REQUEST,
 };
 
@@ -21,7 +22,12 @@ pub(crate) struct CertifiedHistory<'a, H> {
     pub commit: Option<&'a Verified<Certificate>>,
 }
 
-impl<H: History> CertifiedHistory<'_, H> {
+impl<'a, H: History> CertifiedHistory<'a, H> {
+    pub fn new(storage: &'a Storage<H>, chain: &'a Chain) -> Self {
+        let epoch = chain.ledger.get_membership().get_epoch();
+        Self { stored: storage.get_history(), epoch, commit: chain.commit.as_ref() }
+    }
+
     /// Returns the newest commit certificate of `epoch`, which is at most the current one.
     pub fn find_commit_certificate(&self, epoch: u64) -> Fallible<Option<Arc<Certificate>>> {
         if epoch < self.epoch {

@@ -1,15 +1,19 @@
 //! All access to the write-ahead log: records, syncs and checkpoints.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
 
 use meridel_consensus::DurableState;
+use meridel_types::Header;
 
 use super::{
     log_replay::LogReplay,
     records::{CheckpointState, Record, encode_versioned},
     storage::Storage,
 };
-use crate::{Checkpoint, Fallible, Message, Proposal, RequestId, SyncId, WriteAheadLog};
+use crate::{
+    Checkpoint, Fallible, Message, Proposal, RequestId, SyncId, WriteAheadLog,
+    ordering::chain::{Chain, compute_block_key},
+};
 
 /// Without a new sample, the estimated sync time halves in each such interval, so one stall does not last while idle.
 const SYNC_TIME_HALF_LIFE_US: u64 = 500_000;
@@ -58,14 +62,15 @@ impl Log {
         Ok(())
     }
 
-    /// Like [`Self::append_record`]. Any thread may encode `proposal`, whose payload has `payload_bytes`.
-    pub(super) fn append_block(
+    /// Like [`Self::append_record`], for the block `tip` and those of its ancestors in `chain` that are not logged yet.
+    pub fn append_branch(
         &self,
         storage: &mut Storage<impl WriteAheadLog>,
-        proposal: Arc<Proposal>,
-        payload_bytes: usize,
+        chain: &mut Chain,
+        tip: &Header,
     ) -> Fallible {
-        if !self.is_replaying {
+        let blocks = chain.take_unlogged(compute_block_key(tip));
+        for (proposal, payload_bytes) in blocks.into_iter().filter(|_| !self.is_replaying) {
             let encode_record = Box::new(move || encode_versioned(&Record::Block(proposal)));
             storage.get_wal_mut().append_lazy_record(payload_bytes + size_of::<Proposal>(), encode_record)?;
         }

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use meridel_consensus::{BlockRef, Signer};
 use meridel_ledger::Ledger;
-use meridel_types::{Header, Verified, api::Response};
+use meridel_types::{Verified, api::Response};
 
 use super::{
-    certified_history::CertifiedHistory,
     encoded_entries::DecodedEntries,
     log_replay::LogReplay,
     records::{CheckpointState, Record},
@@ -32,20 +31,8 @@ impl<S: Store> Replica<S> {
         self.storage.lend_to_driver_mut()
     }
 
-    pub(crate) fn get_certified_history(&self) -> CertifiedHistory<'_, S> {
-        let (epoch, commit) = (self.epoch.membership.get_epoch(), self.chain.commit.as_ref());
-        CertifiedHistory { stored: self.storage.get_history(), epoch, commit }
-    }
-
     pub(crate) fn append_record(&mut self, record: &Record) -> Fallible {
         self.log.append_record(&mut self.storage, record)
-    }
-
-    pub(crate) fn log_branch(&mut self, tip: &Header) -> Fallible {
-        for (proposal, payload_bytes) in self.chain.take_unlogged(compute_block_key(tip)) {
-            self.log.append_block(&mut self.storage, proposal, payload_bytes)?;
-        }
-        Ok(())
     }
 
     pub(crate) fn flush_log(&mut self) -> Fallible {
@@ -239,19 +226,14 @@ impl<S: Store> Replica<S> {
     /// Runs when a reset of ledger time takes effect, when a state sync has stored its entries, and when the history
     /// has gained entries that a restore may lack. The last entry of the ledger must be stored.
     pub(crate) fn restore_duplicate_table(&mut self) -> Fallible {
-        if self.table_restore.restore_records(&mut self.storage, &self.chain.ledger)? {
+        if self.table_restore.restore_records(&mut self.storage, &mut self.chain, self.log.is_replaying())? {
             self.executor.invalidate_jobs();
             self.replay.invalidate_jobs();
         }
-        self.apply_restore_phase();
-        Ok(())
-    }
-
-    fn apply_restore_phase(&mut self) {
-        self.chain.is_restoring = self.table_restore.blocks_execution(self.log.is_replaying());
         if !self.chain.is_restoring {
             (self.due.view_review, self.due.deferred_retry) = (true, true);
         }
+        Ok(())
     }
 
     /// Returns when it must run again, unless the restore is blocked or was complete.
@@ -261,12 +243,13 @@ impl<S: Store> Replica<S> {
             RestorePhase::Due => self.restore_duplicate_table()?,
             _ => {}
         }
-        if self.table_restore.start_checkpoint() {
-            self.apply_restore_phase();
+        if self.table_restore.start_checkpoint(&mut self.chain) {
             self.write_checkpoint()?;
         }
-        if !self.log.is_checkpoint_in_progress(&self.storage) && self.table_restore.finish_checkpoint() {
-            self.apply_restore_phase();
+        if !self.log.is_checkpoint_in_progress(&self.storage)
+            && self.table_restore.finish_checkpoint(&mut self.chain)
+        {
+            (self.due.view_review, self.due.deferred_retry) = (true, true);
         }
         // A closing block that the log held at the start can have committed meanwhile.
         if let Some(commit) = self.chain.commit.clone().filter(|commit| commit.header.ledger.is_closing()) {

@@ -90,16 +90,6 @@ impl TableRestore {
         self.phase
     }
 
-    /// Returns true if the chain must stay detached in the current phase.
-    pub(super) fn blocks_execution(&self, is_replaying: bool) -> bool {
-        match self.phase {
-            RestorePhase::Complete => false,
-            // In a log of release 0.2.0, blocks follow at once.
-            RestorePhase::CheckpointDue => !is_replaying,
-            _ => true,
-        }
-    }
-
     /// Returns the record with which a checkpoint of `ledger` states that its table needs no restore.
     pub(super) fn build_record(&self, ledger: &Ledger) -> Option<Record> {
         let is_pending = matches!(self.phase, RestorePhase::Due | RestorePhase::Blocked);
@@ -129,14 +119,16 @@ impl TableRestore {
         Ok(history.get_gap().is_some() && ignore_missing_data(is_window_hidden())? == Some(true))
     }
 
-    /// Makes one attempt, and returns true if the table may have changed. The last entry of `ledger` must be stored.
+    /// Makes one attempt, and returns true if the table may have changed. `chain` is detached while
+    /// the restore is incomplete. Its last entry must be stored.
     pub(super) fn restore_records(
         &mut self,
         storage: &mut Storage<impl History + DuplicateTable>,
-        ledger: &Ledger,
+        chain: &mut Chain,
+        is_replaying: bool,
     ) -> Fallible<bool> {
         let (earlier_cost, mut has_changed) = (storage.get_history().get_read_cost(), false);
-        let download = &mut self.download;
+        let (download, ledger) = (&mut self.download, &chain.ledger);
         download.failed_read = None;
         let mut attempt_restore = || {
             let history = storage.get_history();
@@ -164,6 +156,12 @@ impl TableRestore {
         if self.phase == RestorePhase::Blocked {
             tracing::warn!("ledger time has been reset; this node votes again once its history is complete");
         }
+        chain.is_restoring = match self.phase {
+            RestorePhase::Complete => false,
+            // In a log of release 0.2.0, blocks follow at once.
+            RestorePhase::CheckpointDue => !is_replaying,
+            _ => true,
+        };
         Ok(has_changed)
     }
 
@@ -209,21 +207,21 @@ impl TableRestore {
     }
 
     /// Returns true if the caller must now write the checkpoint that holds the restored table.
-    pub(super) fn start_checkpoint(&mut self) -> bool {
-        self.advance_phase(RestorePhase::CheckpointDue, RestorePhase::CheckpointInProgress)
+    pub(super) fn start_checkpoint(&mut self, chain: &mut Chain) -> bool {
+        let is_due = self.phase == RestorePhase::CheckpointDue;
+        if is_due {
+            (self.phase, chain.is_restoring) = (RestorePhase::CheckpointInProgress, true);
+        }
+        is_due
     }
 
     /// Runs while no checkpoint is in progress. Returns true if that completes the restore.
-    pub(super) fn finish_checkpoint(&mut self) -> bool {
-        self.advance_phase(RestorePhase::CheckpointInProgress, RestorePhase::Complete)
-    }
-
-    fn advance_phase(&mut self, expected: RestorePhase, next: RestorePhase) -> bool {
-        let is_expected = self.phase == expected;
-        if is_expected {
-            self.phase = next;
+    pub(super) fn finish_checkpoint(&mut self, chain: &mut Chain) -> bool {
+        let was_started = self.phase == RestorePhase::CheckpointInProgress;
+        if was_started {
+            (self.phase, chain.is_restoring) = (RestorePhase::Complete, false);
         }
-        is_expected
+        was_started
     }
 
     /// Returns when an unfinished restore is reviewed again. A blocked one waits for [`Self::retry_if_blocked`].

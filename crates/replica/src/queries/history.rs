@@ -21,18 +21,6 @@ pub(super) fn build_response(answer: Answer) -> Fallible<Response> {
     Ok(result.unwrap_or_else(Response::Error))
 }
 
-/// Returns true if the answer to `request` carries its own proof at a node with `ledger_size` entries. Any other
-/// could be outdated at a node that has restarted.
-pub(super) fn has_certified_answer(request: &Request, ledger_size: u64) -> bool {
-    match *request {
-        Request::GetReceipt { position } | Request::GetHistory { position, .. } => position < ledger_size,
-        Request::GetConsistencyProof { old_size, new_size } => {
-            old_size <= new_size && new_size <= ledger_size
-        }
-        _ => false,
-    }
-}
-
 /// The history of an attached replica, read-only.
 pub(super) struct HistoryQueries<'a, H, T> {
     pub history: CertifiedHistory<'a, H>,

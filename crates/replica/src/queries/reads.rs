@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use meridel_ledger::Ledger;
-use meridel_types::{Certificate, Hash, LeafPath, Nonce, ReadProof, ReadQuery, Verified, merkle};
+use meridel_types::{
+    Certificate, Error, ErrorCode, Hash, LeafPath, Nonce, ReadProof, ReadQuery, Verified, merkle,
+};
 
-use crate::{MarkedBlock, RequestId, ordering::chain::Block};
+use crate::{MarkedBlock, RequestId, data_path::outbox::build_overload_error, ordering::chain::Block};
 
 const MAX_WAITING_READ_COUNT: usize = 100_000;
 pub(crate) const MAX_AWAITED_MARKER_COUNT: usize = 16;
@@ -56,13 +58,16 @@ pub(super) fn select_authentic_blocks(blocks: &[MarkedBlock], root_hash: Hash) -
 }
 
 impl Reads {
-    /// Returns false if too many reads wait.
-    pub(super) fn add_read(&mut self, id: RequestId, query: ReadQuery) -> bool {
-        let has_room = self.waiting_count + self.unmarked.len() < MAX_WAITING_READ_COUNT;
-        if has_room {
-            self.unmarked.push((id, query));
+    /// Fails if `ledger` lacks the bank of `query`, or if too many reads wait.
+    pub(super) fn add_read(&mut self, id: RequestId, query: ReadQuery, ledger: &Ledger) -> Result<(), Error> {
+        if let Some(bank) = query.bank.filter(|bank| ledger.find_member(*bank).is_none()) {
+            return Err(ErrorCode::NotFound.with(format!("{bank} is not a member")));
         }
-        has_room
+        if self.waiting_count + self.unmarked.len() >= MAX_WAITING_READ_COUNT {
+            return Err(build_overload_error());
+        }
+        self.unmarked.push((id, query));
+        Ok(())
     }
 
     /// Returns the marker for all unmarked reads, which the caller must have ordered. `own_nonce` makes it unique

@@ -1,24 +1,22 @@
 //! Routes client requests to the components that answer them, and the answers to the driver.
 
 use meridel_types::{
-    Certificate, Error, ErrorCode, Item, ReadQuery, Verified,
+    CATCHING_UP_MESSAGE, Certificate, Error, ErrorCode, Verified,
     api::{Request, Response},
 };
 
 use super::{
-    history::{HistoryQueries, build_response, has_certified_answer},
+    availability::Availability,
+    history::{HistoryQueries, build_response},
     reads::select_authentic_blocks,
 };
 use crate::{
     Fallible, MarkedBlock, Output, Replica, RequestId, Store, Work,
-    data_path::{inline_work::Duty, outbox::build_overload_error},
+    data_path::inline_work::Duty,
     message::compute_marker_key,
     ordering::monitor::RaisedFlag,
-    persistence::history::PAGE_BYTES,
+    persistence::{certified_history::CertifiedHistory, history::PAGE_BYTES},
 };
-
-/// A detached node admits batches while its ledger is at most this old.
-const MAX_DETACHED_AGE_MS: u64 = 2_000;
 
 impl<S: Store> Replica<S> {
     pub(crate) fn respond(&mut self, id: RequestId, response: Response) {
@@ -35,31 +33,21 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    /// A briefly detached node is as current as one behind a queue, so batches wait in the outbox.
-    fn is_briefly_detached(&self) -> bool {
-        let missing_count = self.chain.root.get_ledger().size.saturating_sub(self.chain.ledger.get_size());
-        self.chain.is_detached()
-            && !self.chain.is_restoring
-            && !self.is_recovering()
-            && self.rejoin.is_replay_ending(missing_count)
-            && self.now.unix_ms.abs_diff(self.chain.ledger.get_time_ms()) <= MAX_DETACHED_AGE_MS
-    }
-
     /// Returns `None` if another component answers the request.
     fn answer_request(
         &mut self,
         id: RequestId,
         request: Request,
     ) -> Fallible<Option<Result<Response, Error>>> {
-        // The quorum may return only once a bank has learned that its transport key is replaced.
-        let request = match &request {
-            Request::Submit(Item::Motion(signed)) if self.is_recovering() => {
-                let position = self.chain.ledger.find_motion_position(&signed.motion.compute_digest());
-                position.map_or(request, |position| Request::GetReceipt { position })
-            }
-            _ => request,
+        let availability = Availability {
+            chain: &self.chain,
+            rejoin: &self.rejoin,
+            is_recovering: self.is_recovering(),
+            unix_ms: self.now.unix_ms,
         };
-        let is_certified = has_certified_answer(&request, self.chain.ledger.get_size());
+        let Some(request) = availability.admit_request(request) else {
+            return Ok(Some(Err(ErrorCode::Unavailable.with(CATCHING_UP_MESSAGE))));
+        };
         Ok(Some(match request {
             Request::GetNodeStatus => Ok(Response::NodeStatus(Box::new(self.get_status(self.now)))),
             Request::GetRetiredNodeStatus => Err(ErrorCode::UnsupportedVersion
@@ -73,7 +61,8 @@ impl<S: Store> Replica<S> {
             }
             Request::ListFlags => Ok(Response::Flags(self.monitor.build_list())),
             Request::GetEpochLinks { first_epoch } => Ok(Response::EpochLinks(
-                self.get_certified_history().read_epoch_links(first_epoch, PAGE_BYTES)?,
+                CertifiedHistory::new(&self.storage, &self.chain)
+                    .read_epoch_links(first_epoch, PAGE_BYTES)?,
             )),
             Request::ApplyRecoveryOrder(order) => match self.apply_recovery_order(&order)? {
                 Ok(()) => {
@@ -82,21 +71,19 @@ impl<S: Store> Replica<S> {
                 }
                 Err(error) => Err(error),
             },
-            Request::Submit(item @ Item::Batch(_)) if self.is_briefly_detached() => {
-                self.submit_item(id, item);
-                return Ok(None);
-            }
-            _ if (self.is_recovering() && !is_certified) || self.chain.is_detached() => {
-                Err(ErrorCode::Unavailable.with(meridel_types::CATCHING_UP_MESSAGE))
-            }
             Request::Submit(item) => {
                 self.submit_item(id, item);
                 return Ok(None);
             }
-            Request::Read(query) => {
-                self.start_read(id, query);
-                return Ok(None);
-            }
+            Request::Read(query) => match self.reads.add_read(id, query, &self.chain.ledger) {
+                Ok(()) => return Ok(None),
+                Err(error) => {
+                    if error.code == ErrorCode::Overloaded {
+                        self.count_event("overload_refusals");
+                    }
+                    Err(error)
+                }
+            },
             Request::RaiseFlag(accusation) => {
                 self.raise_flag(RaisedFlag::from_operator(id, *accusation));
                 return Ok(None);
@@ -105,8 +92,10 @@ impl<S: Store> Replica<S> {
             | Request::FindReceipt { .. }
             | Request::GetHistory { .. }
             | Request::GetConsistencyProof { .. } => {
-                let queries =
-                    HistoryQueries { history: self.get_certified_history(), table: self.storage.get_table() };
+                let queries = HistoryQueries {
+                    history: CertifiedHistory::new(&self.storage, &self.chain),
+                    table: self.storage.get_table(),
+                };
                 queries.answer_request(request)?
             }
         }))
@@ -120,8 +109,10 @@ impl<S: Store> Replica<S> {
         }
         for (id, position, source) in self.requests.take_ready_receipts() {
             if self.requests.is_open(id) {
-                let queries =
-                    HistoryQueries { history: self.get_certified_history(), table: self.storage.get_table() };
+                let queries = HistoryQueries {
+                    history: CertifiedHistory::new(&self.storage, &self.chain),
+                    table: self.storage.get_table(),
+                };
                 self.respond(id, build_response(queries.answer_submission(position, source))?);
             }
         }
@@ -134,15 +125,6 @@ impl<S: Store> Replica<S> {
             for (id, ..) in self.requests.take_ready_receipts() {
                 self.respond(id, Response::Error(error.clone()));
             }
-        }
-    }
-
-    fn start_read(&mut self, id: RequestId, query: ReadQuery) {
-        if let Some(bank) = query.bank.filter(|bank| self.chain.ledger.find_member(*bank).is_none()) {
-            self.respond(id, Response::Error(ErrorCode::NotFound.with(format!("{bank} is not a member"))));
-        } else if !self.reads.add_read(id, query) {
-            self.count_event("overload_refusals");
-            self.respond(id, Response::Error(build_overload_error()));
         }
     }
 

@@ -1,29 +1,30 @@
 //! The node's own, unverified account of itself.
 
+use meridel_consensus::{Fence, Signer};
 use meridel_types::{
     Item, MemberStatus, Rank,
     api::{LocalStatus, NodePhase, NodeStatus, PeerStatus, STARTED_SYNC_COUNTER, SYNC_COUNTER},
 };
 
-use crate::{DuplicateTable, Now, Replica, Store, peers::health::count_full_copies};
+use crate::{DuplicateTable, Now, Replica, Store, ordering::chain::Chain, peers::health::count_full_copies};
 
 const MAX_LISTED_MOTION_COUNT: usize = 100;
 
-impl<S: Store> Replica<S> {
-    pub(crate) fn get_phase(&self) -> NodePhase {
-        if self.chain.is_detached() {
-            NodePhase::CatchingUp
-        } else if self.is_recovering() {
-            NodePhase::Recovering
-        } else if self.epoch.signer.get_index().is_none() {
-            NodePhase::Observing
-        } else if self.epoch.signer.is_fenced() {
-            NodePhase::Fenced
-        } else {
-            NodePhase::Voting
-        }
+pub(crate) fn compute_phase(chain: &Chain, signer: &Signer) -> NodePhase {
+    if chain.is_detached() {
+        NodePhase::CatchingUp
+    } else if signer.get_fence() == Fence::Unknown {
+        NodePhase::Recovering
+    } else if signer.get_index().is_none() {
+        NodePhase::Observing
+    } else if signer.is_fenced() {
+        NodePhase::Fenced
+    } else {
+        NodePhase::Voting
     }
+}
 
+impl<S: Store> Replica<S> {
     /// Returns the epoch and the rank of this node's last proposal in the current view, sent or not.
     pub fn find_last_proposal(&self) -> Option<(u64, Rank)> {
         let (height, _) = self.view.proposer.get_last_key()?;
@@ -58,7 +59,7 @@ impl<S: Store> Replica<S> {
             chain_id: membership.get_chain_id(),
             bank: self.config.bank,
             is_voter: membership.find_index(self.config.bank).is_some(),
-            phase: self.get_phase(),
+            phase: own.phase,
             state: self.health.get_own_state(&own),
             data_loss_id: self.recovery.get_data_loss_id(),
             epoch: membership.get_epoch(),

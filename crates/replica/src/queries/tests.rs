@@ -6,14 +6,12 @@ use meridel_types::{
 };
 
 use super::{
-    history::{HistoryQueries, build_response, has_certified_answer},
+    availability::Availability,
+    history::{HistoryQueries, build_response},
     reads::{Reads, select_authentic_blocks},
     requests::Requests,
 };
-use crate::{
-    MarkedBlock,
-    persistence::tests::{TestNode, get_bank},
-};
+use crate::{MarkedBlock, persistence::tests::TestNode, testing::get_bank};
 
 fn commit_markers(node: &mut TestNode, read_markers: &[Hash]) -> MarkedBlock {
     node.commit_block(Payload { items: Vec::new(), read_markers: read_markers.to_vec() })
@@ -42,9 +40,9 @@ fn a_commit_answers_each_open_request_for_its_item_once() {
 fn a_read_is_proven_only_by_a_block_with_its_marker() {
     let (mut node, mut reads) = (TestNode::new(&[1]), Reads::default());
     let query = ReadQuery::new(Nonce([1; 16]), Some(get_bank(1)));
-    [1, 2].into_iter().for_each(|id| assert!(reads.add_read(id, query)));
+    [1, 2].into_iter().for_each(|id| reads.add_read(id, query, &node.chain.ledger).unwrap());
     let first_marker = reads.mark_reads(Nonce([2; 16]), 0);
-    reads.add_read(3, query);
+    reads.add_read(3, query, &node.chain.ledger).unwrap();
     let second_marker = reads.mark_reads(Nonce([3; 16]), 1);
     assert_eq!(reads.collect_awaited_markers(), [first_marker, second_marker]);
     // The markers of the first of two blocks, and the answered requests. Request 2 is closed.
@@ -60,11 +58,53 @@ fn a_read_is_proven_only_by_a_block_with_its_marker() {
 }
 
 #[test]
-fn marked_reads_count_towards_the_limit() {
-    let (mut reads, query) = (Reads::default(), ReadQuery::new(Nonce([1; 16]), None));
-    reads.add_read(0, query);
+fn a_read_needs_a_member_and_room_beside_the_marked_reads() {
+    let (ledger, mut reads) = (TestNode::new(&[]).chain.ledger, Reads::default());
+    let find_refusal = |reads: &mut Reads, bank| {
+        reads.add_read(0, ReadQuery::new(Nonce([1; 16]), bank), &ledger).err().map(|error| error.code)
+    };
+    assert_eq!(
+        [0, 9].map(|index| find_refusal(&mut reads, Some(get_bank(index)))),
+        [None, Some(ErrorCode::NotFound)]
+    );
     reads.mark_reads(Nonce([2; 16]), 0);
-    assert_eq!((1..200_000).find(|id| !reads.add_read(*id, query)), Some(100_000));
+    let first_refusal = (1..200_000).find_map(|count| Some((count, find_refusal(&mut reads, None)?)));
+    assert_eq!(first_refusal, Some((100_000, ErrorCode::Overloaded)));
+}
+
+#[test]
+fn a_node_that_is_not_current_answers_only_what_cannot_be_outdated() {
+    let node = TestNode::new(&[3]);
+    let mut detached = TestNode::new(&[3]).chain;
+    detached.move_root(TestNode::new(&[3, 1]).chain.commit.unwrap());
+    let batch = Item::Batch(node.consortium.sign_batch(0, "a", &[(1, 1)]));
+    // The chain, whether the node recovers, and the age of its ledger.
+    let states = [
+        (&node.chain, false, 0),
+        (&node.chain, true, 0),
+        (&detached, false, 2_000),
+        (&detached, false, 2_001),
+    ];
+    for (request, expected) in [
+        (Request::GetNodeStatus, [true, true, true, true]),
+        (Request::Submit(batch), [true, false, true, false]),
+        (Request::Read(ReadQuery::new(Nonce([1; 16]), None)), [true, false, false, false]),
+        (Request::GetReceipt { position: 2 }, [true, true, false, false]),
+        (Request::GetReceipt { position: 3 }, [true, false, false, false]),
+        (Request::GetHistory { position: 3, limit: 1 }, [true, false, false, false]),
+        (Request::GetConsistencyProof { old_size: 1, new_size: 3 }, [true, true, false, false]),
+    ] {
+        let are_admitted = states.map(|(chain, is_recovering, age_ms)| {
+            let availability = Availability {
+                chain,
+                rejoin: &Default::default(),
+                is_recovering,
+                unix_ms: node.time_ms + age_ms,
+            };
+            availability.admit_request(request.clone()).is_some()
+        });
+        assert_eq!(are_admitted, expected, "{request:?}");
+    }
 }
 
 #[test]
@@ -96,20 +136,18 @@ fn the_history_gives_a_proof_or_the_cause_of_its_refusal() {
     node.get_store_mut().damaged = 0..1;
     let find_receipt =
         |batch_id: &str| Request::FindReceipt { debtor: get_bank(0), batch_id: batch_id.into() };
-    // The request, whether a recovering node may answer it, and the refusal.
-    for (request, is_certified, expected) in [
-        (Request::GetReceipt { position: 2 }, true, None),
-        (Request::GetReceipt { position: 0 }, true, Some(ErrorCode::Unavailable)),
-        (Request::GetReceipt { position: 3 }, false, Some(ErrorCode::NotFound)),
-        (find_receipt("1"), false, None),
-        (find_receipt("3"), false, Some(ErrorCode::NotFound)),
-        (Request::GetHistory { position: 1, limit: u32::MAX }, true, None),
-        (Request::GetHistory { position: 3, limit: 1 }, false, None),
-        (Request::GetHistory { position: 4, limit: 1 }, false, Some(ErrorCode::NotFound)),
-        (Request::GetConsistencyProof { old_size: 1, new_size: 3 }, true, None),
-        (Request::GetConsistencyProof { old_size: 2, new_size: 1 }, false, Some(ErrorCode::NotFound)),
+    for (request, expected) in [
+        (Request::GetReceipt { position: 2 }, None),
+        (Request::GetReceipt { position: 0 }, Some(ErrorCode::Unavailable)),
+        (Request::GetReceipt { position: 3 }, Some(ErrorCode::NotFound)),
+        (find_receipt("1"), None),
+        (find_receipt("3"), Some(ErrorCode::NotFound)),
+        (Request::GetHistory { position: 1, limit: u32::MAX }, None),
+        (Request::GetHistory { position: 3, limit: 1 }, None),
+        (Request::GetHistory { position: 4, limit: 1 }, Some(ErrorCode::NotFound)),
+        (Request::GetConsistencyProof { old_size: 1, new_size: 3 }, None),
+        (Request::GetConsistencyProof { old_size: 2, new_size: 1 }, Some(ErrorCode::NotFound)),
     ] {
-        assert_eq!(has_certified_answer(&request, 3), is_certified, "{request:?}");
         let queries =
             HistoryQueries { history: node.get_certified_history(), table: node.storage.get_table() };
         let result = match build_response(queries.answer_request(request.clone())).unwrap() {

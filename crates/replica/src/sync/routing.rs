@@ -16,7 +16,10 @@ use crate::{
     Channel, DuplicateTable, EntryRange, Fallible, Message, Output, RepairStep, Replica, Store, StoredRange,
     jobs::Job,
     ordering::chain::get_block_key,
-    persistence::{encoded_entries::DecodedEntries, records::Record, table_restore::is_awaiting_table},
+    persistence::{
+        certified_history::CertifiedHistory, encoded_entries::DecodedEntries, records::Record,
+        table_restore::is_awaiting_table,
+    },
     timers::TICK_US,
 };
 
@@ -260,7 +263,7 @@ impl<S: Store> Replica<S> {
             self.record_progress(turn.bank, progress);
         }
         let responder = Responder {
-            history: self.get_certified_history(),
+            history: CertifiedHistory::new(&self.storage, &self.chain),
             chain: &self.chain,
             highest: self.epoch.highest.as_ref(),
             highest_key: get_block_key(self.epoch.signer.get_highest()),

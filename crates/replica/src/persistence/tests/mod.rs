@@ -10,18 +10,13 @@ use std::sync::Arc;
 use meridel_consensus::BlockRef;
 use meridel_ledger::{Execution, Ledger};
 use meridel_types::{
-    BankId, EpochLink, Hash, Header, Item, Membership, MotionAction, Payload, StatementKind, Verified,
-    merkle,
+    EpochLink, Header, Item, Membership, MotionAction, Payload, StatementKind, Verified,
     testing::{TEST_TIME_MS, TestConsortium},
 };
 
 pub(crate) use self::store::TestStore;
 use super::{certified_history::CertifiedHistory, storage::Storage};
-use crate::{MarkedBlock, Progress, ordering::chain::Chain};
-
-pub(crate) fn get_bank(index: usize) -> BankId {
-    BankId::from_devnet_index(index)
-}
+use crate::{BranchIndex, MarkedBlock, Progress, ordering::chain::Chain};
 
 fn start_chain(ledger: Ledger) -> Chain {
     let genesis = BlockRef::from_epoch_start(ledger.get_membership(), ledger.compute_commitment());
@@ -57,8 +52,7 @@ impl TestNode {
     }
 
     pub fn get_certified_history(&self) -> CertifiedHistory<'_, TestStore> {
-        let (epoch, commit) = (self.get_membership().get_epoch(), self.chain.commit.as_ref());
-        CertifiedHistory { stored: self.storage.get_history(), epoch, commit }
+        CertifiedHistory::new(&self.storage, &self.chain)
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -90,25 +84,22 @@ impl TestNode {
         let mut execution = Execution::new(&self.chain.ledger);
         execution.advance_time(self.time_ms);
         for item in &payload.items {
-            execution.apply_item(item, &self.storage.lend_to_driver().table).unwrap().unwrap();
+            execution.apply_item(item, &BranchIndex::from_table(self.storage.get_table())).unwrap().unwrap();
         }
         let executed = execution.finish();
-        let read_tree: merkle::Tree =
-            payload.read_markers.iter().map(|marker: &Hash| merkle::hash_leaf(&marker.0)).collect();
         let header = Header {
             epoch: self.get_membership().get_epoch(),
             view: 0,
             height: self.chain.root.get_rank().height + 1,
             parent_hash: self.chain.root.get_hash(),
             payload_hash: payload.compute_hash(),
-            read_root: read_tree.compute_root(),
+            read_root: payload.build_read_tree().compute_root(),
             read_count: payload.read_markers.len() as u32,
             ledger: executed.ledger.compute_commitment(),
         };
         let certificate = self.consortium.certify(self.get_membership(), StatementKind::Commit, header);
         self.chain.move_root(Verified::assume_verified(certificate));
         self.storage.get_history_mut().append_entries(&executed.entries).unwrap();
-        self.get_store_mut().table.extend(executed.records);
         self.chain.ledger = executed.ledger;
         MarkedBlock { header, read_markers: payload.read_markers }
     }

@@ -1,8 +1,7 @@
 //! A store in memory whose faults a test sets directly.
 
-use std::{cell::Cell, ops::Range};
+use std::{cell::Cell, collections::BTreeMap, ops::Range};
 
-use meridel_ledger::{BatchIndex, BatchRecords};
 use meridel_types::{
     BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, SignedBatch, Uetr,
     merkle::{Frontier, ProofSource, Tree},
@@ -21,7 +20,7 @@ pub(crate) struct TestStore {
     pub checkpoint: Option<Checkpoint>,
     pub entries: Vec<Entry>,
     pub links: Vec<EpochLink>,
-    pub table: BatchRecords,
+    pub table: BTreeMap<BatchKey, BatchRecord>,
     /// The positions that cannot be read, by cause.
     pub gap: Range<u64>,
     pub damaged: Range<u64>,
@@ -80,6 +79,8 @@ impl ProofSource for TestStore {
 impl History for TestStore {
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
         self.entries.extend(entries.iter().map(|executed| executed.entry.clone()));
+        self.table
+            .extend(entries.iter().flat_map(|executed| executed.index_updates.iter().flatten().copied()));
         entries.iter().for_each(|executed| self.tree.push(executed.leaf_hash));
         Ok(())
     }
@@ -154,18 +155,13 @@ impl TableReader for TestStore {
         Ok(self.table.get(key).copied())
     }
 
-    fn find_settled_uetrs(
-        &self,
-        debtor: BankId,
-        uetrs: &[Uetr],
-        time_ms: u64,
-    ) -> Result<Vec<bool>, StoreError> {
-        let Ok(are_settled) = self.table.find_settled_uetrs(debtor, uetrs, time_ms);
-        Ok(are_settled)
+    /// No test settles a UETR twice.
+    fn find_settled_uetrs(&self, _: BankId, uetrs: &[Uetr], _: u64) -> Result<Vec<bool>, StoreError> {
+        Ok(vec![false; uetrs.len()])
     }
 
     fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
-        self.table.screen_batches(batches)
+        vec![false; batches.len()]
     }
 }
 

@@ -29,7 +29,7 @@ fn a_failed_restore_is_repeated_only_if_it_needs_no_repair() {
     for (index, (set_fault, expected)) in cases.into_iter().enumerate() {
         let (mut node, mut restore) = (build_node(), TableRestore::default());
         set_fault(node.get_store_mut());
-        restore.restore_records(&mut node.storage, &node.chain.ledger).unwrap();
+        restore.restore_records(&mut node.storage, &mut node.chain, false).unwrap();
         assert_eq!(restore.get_phase(), expected, "case {index}");
         let is_restored = expected == RestorePhase::CheckpointDue;
         assert_eq!(restore.build_record(&node.chain.ledger).is_some(), is_restored, "case {index}");
@@ -41,7 +41,7 @@ fn peers_supply_a_window_that_the_archive_does_not() {
     let (mut node, mut restore, mut requests) = (build_node(), TableRestore::default(), Vec::new());
     node.get_store_mut().archived = 0..8;
     for _ in 0..10 {
-        restore.restore_records(&mut node.storage, &node.chain.ledger).unwrap();
+        restore.restore_records(&mut node.storage, &mut node.chain, false).unwrap();
         let Some(missing) = restore.find_missing_range(&node.chain, &node.storage.get_history()) else {
             break;
         };
@@ -55,12 +55,18 @@ fn peers_supply_a_window_that_the_archive_does_not() {
 }
 
 #[test]
-fn nothing_executes_until_a_checkpoint_holds_the_restored_table() {
-    let (mut node, mut restore) = (build_node(), TableRestore::default());
-    assert!(restore.restore_records(&mut node.storage, &node.chain.ledger).unwrap());
-    assert_eq!([false, true].map(|is_replaying| restore.blocks_execution(is_replaying)), [true, false]);
-    assert!(!restore.finish_checkpoint() && restore.start_checkpoint() && restore.blocks_execution(false));
-    assert!(!restore.start_checkpoint() && restore.finish_checkpoint() && !restore.blocks_execution(false));
+fn only_a_replay_executes_before_a_checkpoint_holds_the_restored_table() {
+    for is_replaying in [false, true] {
+        let (TestNode { mut chain, mut storage, .. }, mut restore) = (build_node(), TableRestore::default());
+        assert!(restore.restore_records(&mut storage, &mut chain, is_replaying).unwrap());
+        assert!(!restore.finish_checkpoint(&mut chain) && chain.is_restoring != is_replaying);
+        assert!(
+            restore.start_checkpoint(&mut chain)
+                && !restore.start_checkpoint(&mut chain)
+                && chain.is_restoring
+        );
+        assert!(restore.finish_checkpoint(&mut chain) && !chain.is_restoring);
+    }
 }
 
 #[test]

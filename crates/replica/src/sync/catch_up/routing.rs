@@ -12,8 +12,8 @@ use crate::{
     execution::conclude_entries,
     jobs::TableJob,
     ordering::chain::compute_block_key,
-    persistence::{encoded_entries::DecodedEntries, records::Record},
-    sync::replay::ReplayResult,
+    persistence::{encoded_entries::DecodedEntries, records::Record, table_restore::is_awaiting_table},
+    sync::{replay::ReplayResult, state_sync::skipped_entries::SkippedEntries},
 };
 
 impl<S: Store> Replica<S> {
@@ -239,8 +239,15 @@ impl<S: Store> Replica<S> {
     /// the history of the root.
     pub(crate) fn store_newer_entries(&mut self, entries: DecodedEntries) -> Fallible {
         if self.chain.is_restoring {
-            self.log_entries(&entries.encoded)?;
-            return self.restore_entries(entries);
+            let DecodedEntries { encoded, entries, leaf_hashes } = entries;
+            self.log_entries(&encoded)?;
+            let mut skipped =
+                SkippedEntries::new(self.storage.get_history().get_size(), entries, &encoded, leaf_hashes);
+            while let Some(group) = skipped.take_group(self.storage.get_table())? {
+                self.append_entries(&group)?;
+            }
+            let is_complete = is_awaiting_table(&self.chain, &self.storage.get_history());
+            return if is_complete { self.restore_duplicate_table() } else { Ok(()) };
         }
         let min_bytes = self.config.settings.min_execution_job_bytes.filter(|_| !self.log.is_replaying());
         let is_small =

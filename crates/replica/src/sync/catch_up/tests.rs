@@ -7,10 +7,7 @@ use super::{
     pages::{PageVerdict, check_page, execute_page},
 };
 use crate::{
-    Progress,
-    nonces::Nonces,
-    persistence::tests::{TestNode, get_bank},
-    sync::peer_views::PeerViews,
+    Progress, nonces::Nonces, persistence::tests::TestNode, sync::peer_views::PeerViews, testing::get_bank,
 };
 
 const TIMEOUT_US: u64 = 200_000;

@@ -4,11 +4,12 @@ use super::{EntryTransfer, Purpose, TransferContext};
 use crate::{
     EntryRange, EntryRequest, Fallible, NewerCommit,
     nonces::Nonces,
-    persistence::tests::{TestNode, TestStore, get_bank},
+    persistence::tests::{TestNode, TestStore},
     sync::{
         fetcher::{Candidate, Demand, FetchTiming},
         range_job::RangeJob,
     },
+    testing::get_bank,
 };
 
 const TIMING: FetchTiming = FetchTiming { now_us: 0, distance_us: 0, timeout_us: 100_000 };

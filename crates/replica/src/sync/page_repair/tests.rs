@@ -1,7 +1,7 @@
 use meridel_types::BankId;
 
 use super::{PageRepair, RepairAction, RepairContext};
-use crate::{RepairStep, StoredRange, nonces::Nonces, persistence::tests::get_bank};
+use crate::{RepairStep, StoredRange, nonces::Nonces, testing::get_bank};
 
 /// A request expires after twice this time.
 const TIMEOUT_US: u64 = 100_000;

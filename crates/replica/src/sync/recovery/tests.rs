@@ -9,9 +9,7 @@ use meridel_types::{
 
 use super::{Recovery, RecoveryAction, RecoveryContext};
 use crate::{
-    Message, Progress, RecoveryAnswer,
-    persistence::tests::{TestNode, get_bank},
-    state::Witnesses,
+    Message, Progress, RecoveryAnswer, persistence::tests::TestNode, state::Witnesses, testing::get_bank,
 };
 
 const NONCE: Nonce = Nonce([1; 16]);

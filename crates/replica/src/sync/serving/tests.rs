@@ -4,9 +4,8 @@ use meridel_types::{BankId, Hash};
 
 use super::{PeerRequest, ResponseCost, Serving, responses::Responder};
 use crate::{
-    EntryRequest, Progress, Settings, SnapshotRequest, SyncRequest,
-    persistence::tests::{TestNode, get_bank},
-    queries::reads::Reads,
+    EntryRequest, Progress, Settings, SnapshotRequest, SyncRequest, persistence::tests::TestNode,
+    queries::reads::Reads, testing::get_bank,
 };
 
 const SMALL_COST: ResponseCost = ResponseCost { byte_count: 0, read_us: 0, has_timed_out: false };

@@ -2,6 +2,7 @@
 
 mod duplicate_window;
 mod routing;
+pub(super) mod skipped_entries;
 #[cfg(test)]
 mod tests;
 

@@ -4,27 +4,19 @@ use std::sync::Arc;
 
 use meridel_consensus::{BlockRef, Signer};
 use meridel_ledger::Ledger;
-use meridel_types::{
-    BankId, BatchResult, Certificate, EntryBody, ExecutedEntry, LedgerCommitment, Verified,
-    derive_index_updates,
-};
+use meridel_types::{BankId, Certificate, LedgerCommitment, Verified};
 
 use super::SnapshotContext;
 use crate::{
-    CertifiedSnapshot, Fallible, Replica, Store, SyncResponse, TableReader,
+    CertifiedSnapshot, Fallible, Replica, Store, SyncResponse,
     ordering::chain::{Chain, compute_block_key},
-    persistence::{
-        encoded_entries::DecodedEntries,
-        records::{Record, SnapshotRecord},
-    },
+    persistence::records::{Record, SnapshotRecord},
     state::EpochState,
 };
 
 /// About the size of a batch with one transfer.
 const MIN_ENTRY_BYTES: u64 = 200;
 const LINKS_PER_RECORD: usize = 64;
-/// Decoded entries are stored and freed in groups that stay in the processor's cache.
-const ENTRIES_PER_APPEND: usize = 32;
 
 impl<S: Store> Replica<S> {
     pub(crate) fn apply_state_sync(&mut self, sender: BankId, response: &SyncResponse) -> Fallible {
@@ -161,36 +153,6 @@ impl<S: Store> Replica<S> {
         if !self.log.is_replaying() {
             self.announce_epoch();
             self.restart_recovery();
-        }
-        Ok(())
-    }
-
-    /// Stores the next verified entries below the snapshot, and derives their records without execution.
-    pub(crate) fn restore_entries(&mut self, entries: DecodedEntries) -> Fallible {
-        let mut pending = Vec::with_capacity(ENTRIES_PER_APPEND);
-        let DecodedEntries { encoded, entries, leaf_hashes } = entries;
-        let parts = entries.into_iter().zip(encoded.iter()).zip(leaf_hashes);
-        for (position, ((entry, encoded), leaf_hash)) in
-            std::iter::zip(self.storage.get_history().get_size().., parts)
-        {
-            // Only a conflict depends on the table, which must then hold all earlier entries.
-            let conflict_key = match &entry.body {
-                EntryBody::Batch { batch, result: BatchResult::Conflict } => Some(batch.get_id_key()),
-                _ => None,
-            };
-            if conflict_key.is_some() || pending.len() == ENTRIES_PER_APPEND {
-                self.append_entries(&pending)?;
-                pending.clear();
-            }
-            let previous =
-                conflict_key.map_or(Ok(None), |key| self.storage.get_table().find_batch_record(&key))?;
-            let previous = previous.filter(|record| record.is_live(entry.time_ms));
-            let index_updates = derive_index_updates(&entry, position, previous);
-            pending.push(ExecutedEntry { entry, encoded: encoded.to_vec(), leaf_hash, index_updates });
-        }
-        self.append_entries(&pending)?;
-        if self.storage.get_history().get_size() == self.chain.ledger.get_size() {
-            self.restore_duplicate_table()?;
         }
         Ok(())
     }

@@ -1,14 +1,15 @@
 //! State sync at an empty voter, whose peers have six entries in two epochs.
 
 use meridel_consensus::Signer;
-use meridel_types::Hash;
+use meridel_types::{Hash, Item, Payload};
 
-use super::{SnapshotContext, StateSync};
+use super::{SnapshotContext, StateSync, skipped_entries::SkippedEntries};
 use crate::{
     CertifiedSnapshot, Progress, Settings, SnapshotRequest, SyncRequest, SyncResponse,
-    persistence::tests::{TestNode, get_bank},
+    persistence::{encoded_entries::DecodedEntries, tests::TestNode},
     queries::reads::Reads,
     sync::{peer_views::PeerViews, serving::responses::Responder},
+    testing::get_bank,
 };
 
 fn build_response() -> SyncResponse {
@@ -59,7 +60,7 @@ fn only_a_recovering_node_keeps_links() {
 fn a_snapshot_must_be_proven_and_recent() {
     type Change = fn(&mut CertifiedSnapshot);
     // The number of links, the voters' size now and at the request, and a forgery; whether the snapshot counts.
-    let cases: [(usize, u64, Option<u64>, Change, Option<bool>); 8] = [
+    let cases: [(usize, u64, _, Change, _); 8] = [
         (1, 16, None, |_| {}, Some(true)),
         (0, 16, None, |_| {}, Some(false)),
         (1, 17, None, |_| {}, Some(false)),
@@ -117,4 +118,22 @@ fn a_logged_snapshot_needs_the_link_of_every_skipped_epoch() {
         state_sync.keep_logged_links(build_response().links);
         assert_eq!(state_sync.take_logged_links(0..epoch).ok().map(|links| links.len()), expected_count);
     }
+}
+
+#[test]
+fn skipped_entries_get_the_records_of_their_execution() {
+    let mut peer = TestNode::new(&[40]);
+    let conflict = Item::Batch(peer.consortium.sign_batch(0, "39", &[(1, 2)]));
+    peer.commit_block(Payload { items: vec![conflict], read_markers: Vec::new() });
+    peer.commit_batches(2, 1);
+    let DecodedEntries { encoded, entries, leaf_hashes } =
+        DecodedEntries::from_entries(&peer.get_store_mut().entries);
+    let (mut skipped, mut node, mut group_lengths) =
+        (SkippedEntries::new(0, entries, &encoded, leaf_hashes), TestNode::new(&[]), Vec::new());
+    while let Some(group) = skipped.take_group(node.storage.get_table()).unwrap() {
+        node.storage.get_history_mut().append_entries(&group).unwrap();
+        group_lengths.push(group.len());
+    }
+    assert_eq!(group_lengths, [32, 8, 3]);
+    assert_eq!(node.get_store_mut().table, peer.get_store_mut().table);
 }
