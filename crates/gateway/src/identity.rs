@@ -194,7 +194,7 @@ pub(crate) struct Identity {
     pub stated_times: (Option<Date>, BTreeSet<String>),
     /// The message's [`BatchContent::stated_times`] in a journal from before 0.4.0, which kept only the limiting times.
     pub limiting_times: Option<Hash>,
-    /// Its earliest and latest time, and its `limiting_times`, in such a journal without a time zone.
+    /// The message's earliest and latest time, and its `limiting_times`, in such a journal without a time zone.
     pub utc_reading: Option<(u64, u64, Hash)>,
     /// The UETRs that it states and that look like derived ones, by transfer index.
     pub version_8_uetrs: Vec<(usize, Uetr)>,

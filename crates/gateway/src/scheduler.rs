@@ -223,7 +223,7 @@ struct Lane {
     chain_bytes: usize,
     /// The payments in `Stage::Ready`.
     ready: BTreeSet<u64>,
-    /// Those whose running attempt began before a reset of ledger time or a barrier. Later payments wait for their next check.
+    /// The payments whose running attempt began before a reset of ledger time or a barrier. Later payments wait for their next check.
     outdated: BTreeSet<u64>,
     /// The signed payments that wait after a failure. No later one is sent meanwhile, since it would fail too.
     backoffs: BTreeSet<u64>,

@@ -37,7 +37,7 @@ pub struct LoadOptions {
     pub packet_cost: Option<PacketCost>,
     /// See [`Settings::min_execution_job_bytes`].
     pub min_execution_job_bytes: Option<u64>,
-    /// They crash when the load starts.
+    /// The nodes that crash when the load starts.
     pub dead_nodes: Vec<NodeIndex>,
     /// A proof excludes one voter in each interval, from the last index down.
     pub exclusion_interval_s: Option<NonZero<u64>>,

@@ -100,7 +100,7 @@ pub(crate) enum Delay {
     Withdrawn,
     /// The payment's withdrawal is requested, and not confirmed yet.
     WithdrawalRequested,
-    /// It comes from a backup, after which it may have been withdrawn, or only another release has read it.
+    /// The payment comes from a backup, after which it may have been withdrawn, or only another release has read it.
     Suspended,
     /// Nothing but `Attempt::has_key` keeps it from being signed.
     NoKey { expires_at_ms: u64 },

@@ -13,7 +13,7 @@ pub(super) enum Timing {
     Early(Rejection),
     /// The payment's latest time has passed.
     Late(Rejection),
-    /// Its date is outside the ledger's window, or its earliest time is too distant.
+    /// The payment's date is outside the ledger's window, or its earliest time is too distant.
     Unorderable(Rejection),
 }
 

@@ -52,7 +52,7 @@ pub enum TailFault {
 pub(super) struct FaultInjector<'a> {
     options: &'a TailOptions,
     random: Random,
-    /// Their own clients need the failover of the real client, so their batches are not measured.
+    /// The clients of these nodes need the failover of the real client, so their batches are not measured.
     unreachable: BTreeSet<NodeIndex>,
     accused: BTreeSet<NodeIndex>,
     /// The leaders that a storm has stopped from proposing.
