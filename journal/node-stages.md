@@ -119,6 +119,22 @@ No single stage stands out any more, and nearly half of all time is in the pool.
 HTTP costs 42 to 50 us for each request on three threads, of which about 30% is in the kernel. A connection has one request in flight, so at a latency of 100 ms the default of 1,024 connections
 allows 10,000 batches/s. A higher rate between sites needs the stream, more connections, or HTTP/2, which was not tried.
 
+### HTTP with ten transfers
+
+The target is 50,000 batches/s, and a quiet machine carried 44,000 to 47,500. A profile of the called node by processor time gave the HTTP threads 64% of it. Of theirs, 34% was in the kernel
+(on loopback that includes the client's side of TCP), 15% in parsing JSON and 13% in writing it. The rest is spread over hyper, Tokio and the allocator, with no function above 3% apart from allocation and copying.
+The largest cost in our own code was the parser's allocations: a `String` for each bank id, currency and UETR, and another to check the UETR's form.
+
+`benchmarks/gateway http`, in three alternating runs on 20 cores of a machine with a load average of 100 to 185, so the rates are below those of a quiet one:
+
+| Attempt | Batches/s | User time of the HTTP threads, us for each |
+|---|---|---|
+| Before | 37,900, 36,700, 38,600 | 45.2, 47.5, 44.2 |
+| Parse identifiers without a copy, and check UTF-8 once for the body (**kept**) | 36,000, 41,700, 42,100 | 45.0, 38.4, 39.4 |
+| The same with four HTTP threads of eight cores, instead of three | 37,200, 44,800, 40,100 | 45.2, 42.4, 43.8 |
+
+The fourth thread showed no clear gain, and would give clients without credentials half of the cores, so it was not kept.
+
 ## Checks
 
 Each of these tests failed with its mechanism removed: a result under another payment key; a removed member's queued calls, and its queued peer messages; the memory of cancelled requests;

@@ -1,5 +1,7 @@
 //! The binary encoding, and the text form of fixed-size values.
 
+use std::{fmt, marker::PhantomData, str::FromStr};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Error, ErrorCode};
@@ -43,6 +45,21 @@ pub(crate) mod hex_text {
     }
 }
 
+/// Parses a string where the deserializer has it. A copy would be three allocations for each transfer.
+pub(crate) struct TextVisitor<T>(pub PhantomData<T>);
+
+impl<T: FromStr<Err: fmt::Display>> serde::de::Visitor<'_> for TextVisitor<T> {
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a string")
+    }
+
+    fn visit_str<E: serde::de::Error>(self, text: &str) -> Result<T, E> {
+        text.parse().map_err(E::custom)
+    }
+}
+
 /// Derives `Debug` and the JSON form from `Display` and `FromStr`.
 macro_rules! derive_text_form {
     ($name:ident) => {
@@ -60,8 +77,7 @@ macro_rules! derive_text_form {
 
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                let text = <String as serde::Deserialize>::deserialize(deserializer)?;
-                text.parse().map_err(serde::de::Error::custom)
+                deserializer.deserialize_str($crate::encoding::TextVisitor(std::marker::PhantomData))
             }
         }
     };

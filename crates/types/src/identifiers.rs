@@ -236,7 +236,8 @@ impl FromStr for Uetr {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let uuid = uuid::Uuid::try_parse(text).ok().filter(|uuid| uuid.to_string() == text);
+        let is_canonical = |uuid: &uuid::Uuid| uuid.hyphenated().encode_lower(&mut [0; 36]) == text;
+        let uuid = uuid::Uuid::try_parse(text).ok().filter(is_canonical);
         uuid.map(|uuid| Self(uuid.into_bytes()))
             .ok_or_else(|| ErrorCode::Malformed.with("a UETR must be a lower-case UUID with hyphens"))
     }

@@ -1,6 +1,6 @@
 //! Request and response bodies, which count against the client's memory quota.
 
-use std::time::Duration;
+use std::{fmt::Display, time::Duration};
 
 use axum::{
     body::{Body, HttpBody},
@@ -78,8 +78,10 @@ async fn collect_body(
 
 /// Parses a JSON document, which may start with the byte-order mark that some editors write.
 pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    serde_json::from_slice(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes))
-        .map_err(|error| ErrorCode::Malformed.with(format!("invalid JSON body: {error}")))
+    let build_error = |error: &dyn Display| ErrorCode::Malformed.with(format!("invalid JSON body: {error}"));
+    // One check of the whole text is quicker than the parser's check of each short string.
+    let text = str::from_utf8(bytes).map_err(|error| build_error(&error))?;
+    serde_json::from_str(text.strip_prefix('\u{feff}').unwrap_or(text)).map_err(|error| build_error(&error))
 }
 
 /// Counts a large response until it is sent. Only the response to a `GET` can be refused.
