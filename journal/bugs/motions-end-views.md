@@ -12,3 +12,16 @@ The 21 motions then took 3.0 to 3.1 s in three seeds, against 7.9 s or more with
 **Cost.** After a failed view, simultaneous exclusions can take more epochs. A leader that omits several proofs is timed for the oldest first.
 
 **Test.** `a_backlog_of_motions_does_not_end_one_view_after_another_on_10_mbit_s`, which failed without the fix.
+
+## The leader's own link
+
+600 motions on 7 voters with 10 Mbit/s took 4.1 to 5.6 s in 12 seeds, and 11 to 14 views, although the link needs 1.7 s. The test had one seed, and passed by chance until another change of timing.
+The leader kept 12 small cuts in flight, so its own votes queued behind them, and each view lost about ten blocks. It now adds no item while the copies of its unprepared proofs and motions reach a limit.
+
+| Change | Seconds in 12 seeds |
+|---|---|
+| An origin forwards a half to a seventh of a block | 3.9-5.6 |
+| A limit of 32 KiB; 64 KiB | 5.2-5.7; 2.9-3.6 |
+| 96 KiB; **128 KiB** | 2.6-3.2; 2.6-3.2 |
+
+`a_backlog_of_motions_does_not_fill_the_link_of_each_next_leader` now has four seeds, and failed without the limit.

@@ -32,6 +32,9 @@ const BROADCAST_DELAY_COUNT: u64 = 8;
 /// A voter repeats about this many items at once: its own, and one watched of each kind.
 const REPETITION_DELAY_COUNT: u64 = 4;
 const MAX_BLOCK_BYTES: usize = 32 << 10;
+/// The copies of the proofs and motions in unprepared cuts take 10 Mbit/s about 100 ms. More would queue before
+/// the leader's votes, and be lost with its view.
+const MAX_UNPREPARED_COPY_BYTES: usize = 4 * MAX_BLOCK_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Duty {
@@ -159,6 +162,12 @@ impl InlineWork {
     /// backlog could otherwise end each next view.
     pub fn compute_item_budget_bytes(&self, has_recent_failure: bool) -> usize {
         MAX_BLOCK_BYTES / if has_recent_failure { self.voter_count.max(1) } else { 1 }
+    }
+
+    /// With lanes, returns true if a cut may add items to `unprepared`, which are those of its unprepared ancestors.
+    pub fn can_propose_items<'a>(&self, unprepared: impl Iterator<Item = &'a Item>) -> bool {
+        let lengths = unprepared.filter(|item| item.as_batch().is_none()).map(Item::compute_encoded_length);
+        self.get_count() > 0 && lengths.sum::<usize>() * self.voter_count < MAX_UNPREPARED_COPY_BYTES
     }
 
     /// Gives the oldest `max_bytes` of the unordered own motions their turn, and starts the timers of the new ones.

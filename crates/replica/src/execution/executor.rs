@@ -84,6 +84,11 @@ impl Executor {
         self.utilization.get_percent()
     }
 
+    /// See [`Utilization::get_bytes_per_ms`].
+    pub fn get_bytes_per_ms(&self) -> Option<u64> {
+        self.utilization.get_bytes_per_ms()
+    }
+
     /// Returns the cut that the next result is for.
     pub fn find_oldest_cut(&self) -> Option<(BlockKey, &Cut)> {
         if let JobPurpose::Cut { key, cut, .. } = &self.jobs.front()?.purpose {
@@ -148,6 +153,7 @@ impl Executor {
         let Some(QueuedJob { parent_key, purpose, has_valid_inputs, .. }) = self.jobs.pop_front() else {
             return Ok(None);
         };
+        self.utilization.record_result(result.input.count_bytes());
         let is_needed = match &purpose {
             JobPurpose::OwnBlock { slot, .. } => context.slot == Some(*slot),
             JobPurpose::Cut { .. } => context.is_cut_pending,

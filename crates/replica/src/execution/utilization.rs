@@ -24,9 +24,23 @@ pub(crate) struct Utilization {
     busy_us: u64,
     /// The result of the last complete window.
     percent: u8,
+    /// The bytes of the jobs that have ended in this window.
+    byte_count: u64,
+    /// The speed while busy, in the last window in which a job has ended.
+    bytes_per_ms: Option<u64>,
 }
 
 impl Utilization {
+    /// Returns `None` until a job has run on another thread.
+    pub fn get_bytes_per_ms(&self) -> Option<u64> {
+        self.bytes_per_ms
+    }
+
+    /// Runs for each result, before [`Self::record_state`]. A job that has run inline has no measured time.
+    pub fn record_result(&mut self, byte_count: u64) {
+        self.byte_count += u64::from(self.is_busy) * byte_count;
+    }
+
     pub fn get_percent(&self) -> u8 {
         self.percent
     }
@@ -38,6 +52,9 @@ impl Utilization {
         let window_us = now_us - self.window_start_us;
         if window_us < WINDOW_US {
             return false;
+        }
+        if self.byte_count > 0 {
+            self.bytes_per_ms = Some(1000 * std::mem::take(&mut self.byte_count) / self.busy_us.max(1));
         }
         self.percent = (100 * std::mem::take(&mut self.busy_us) / window_us) as u8;
         self.window_start_us = now_us;

@@ -1,8 +1,21 @@
-//! The limit on the ranges of the leader's next cut, where a small `target_block_bytes` would stop progress.
+//! The limit on the ranges of the leader's next cut, where `target_block_bytes` is too small or too large for progress.
 
 use crate::data_path::{lanes::MIN_CREDIT_BYTES, timing::Timing};
 
 const MAX_SKIP_ALLOWANCE_BYTES: u64 = 16 << 10;
+/// The leader and then the voters execute a cut, and both must be done before its work is late.
+const EXECUTIONS_PER_TIMEOUT: u64 = 6;
+
+/// Returns what an executor of `bytes_per_ms` finishes in time, and at least the least credit of each owner.
+/// A backlog in one block would end the view of each next leader. See journal/bugs/backlog-ends-views.md.
+pub(crate) fn compute_executable_bytes(
+    bytes_per_ms: Option<u64>,
+    owner_count: usize,
+    timing: &Timing,
+) -> u64 {
+    let duration_ms = timing.timeout_us / EXECUTIONS_PER_TIMEOUT / 1000;
+    bytes_per_ms.map_or(u64::MAX, |speed| (speed * duration_ms).max(owner_count as u64 * MIN_CREDIT_BYTES))
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct CutBudget {

@@ -17,6 +17,7 @@ use crate::{
     execution::{AssembledBlock, BlockInput, JobPurpose, ProposalSlot},
     ordering::{
         chain::{Block, BlockKey, compute_block_key, get_block_key},
+        cut_budget::compute_executable_bytes,
         proposals::MAX_BLOCK_BYTES,
         proposer::{NextBlock, ProposerContext},
     },
@@ -89,7 +90,13 @@ impl<S: Store> Replica<S> {
         {
             return Ok(selection);
         }
+        let certified = self.epoch.signer.get_highest().get_rank();
+        let unprepared_items = self
+            .chain
+            .get_unprepared_blocks(parent_key, certified)
+            .flat_map(|block| &block.proposal.payload.items);
         let budget_bytes = match self.has_lanes() {
+            true if !self.inline_work.can_propose_items(unprepared_items) => 0,
             true => 2 * self.inline_work.compute_item_budget_bytes(self.pacemaker.has_recent_failure()),
             false => {
                 (self.view.block_budget.get_byte_count() / self.pacemaker.get_commit_backoff_factor())
@@ -132,17 +139,18 @@ impl<S: Store> Replica<S> {
             self.packets.list_stalling_owners(&self.epoch.other_voters, &self.build_data_path_context());
         self.cutter.suspend_optimism(&stalling, timing.now_us);
         let owner_count = self.epoch.membership.get_voter_count();
+        let executable_bytes =
+            compute_executable_bytes(self.executor.get_bytes_per_ms(), owner_count, &timing);
+        let target_bytes = executable_bytes.min(block_bytes as u64);
         let limits = CutLimits {
             credit_bytes: self.pacing.get_credit_bytes(),
             optimistic_bytes: self.pacing.compute_limits().optimistic_bytes
                 + compute_distance_bytes(timing.round_trip_us),
-            block_bytes: self.view.proposer.choose_cut_limit_bytes(block_bytes as u64, owner_count, &timing),
+            block_bytes: self.view.proposer.choose_cut_limit_bytes(target_bytes, owner_count, &timing),
             prepare_us: self.pacing.get_prepare_us(),
             view_started_us: self.view.started_us,
         };
         // A block with a late commit takes credit too.
-        let certified = self.epoch.signer.get_highest().get_rank();
-
         let unprepared = self.chain.get_branch(parent_key).filter(|block| {
             block.reference.get_rank() > certified || timing.now_us > block.compute_late_us(timing.timeout_us)
         });

@@ -28,6 +28,10 @@ impl ViewBackoff {
         self.step_count = self.step_count.min(MAX_DOUBLING_COUNT * STEPS_PER_DOUBLING);
     }
 
+    pub fn halve(&mut self) {
+        self.step_count = self.step_count.saturating_sub(STEPS_PER_DOUBLING);
+    }
+
     /// Takes back a part of a doubling.
     pub fn reduce(&mut self) {
         self.step_count = self.step_count.saturating_sub(STEPS_PER_DOUBLING / MIN_VIEWS_PER_SLOW_DOUBLING);

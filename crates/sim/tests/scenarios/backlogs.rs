@@ -48,7 +48,11 @@ fn a_leader_with_blocks_of_one_batch_keeps_the_pace_that_owners_expect() -> Test
 
 #[test]
 fn a_backlog_of_motions_does_not_fill_the_link_of_each_next_leader() -> TestResult {
-    let mut cluster = build_options(10).build_cluster();
+    (0..4).into_par_iter().try_for_each(check_backlog_of_motions)
+}
+
+fn check_backlog_of_motions(seed: u64) -> TestResult {
+    let mut cluster = LoadOptions { seed, ..build_options(10) }.build_cluster();
     cluster.start_and_warm_up()?;
     let followers = cluster.list_followers();
     let submit_motion = |index: usize| {
@@ -160,4 +164,64 @@ fn owners_without_cuts_keep_a_lane_that_the_leader_serves() -> TestResult {
     let report = cluster.run_load(&options, |_, _| Ok(()))?;
     assert!(report.total.latencies.max_us < 600 * MILLISECOND_US, "{report}");
     Ok(())
+}
+
+/// Submits `count` motions at once, each of which closes an epoch.
+fn pass_closing_motions(cluster: &mut Cluster, count: usize) -> TestResult {
+    let (node, addresses) = (cluster.list_followers()[0], cluster.build_member(0).addresses);
+    let action = MotionAction::ChangeAddresses { bank: get_bank(0), addresses };
+    let operations = Vec::from_iter((0..count).map(|_| cluster.submit_motion(node, action.clone())));
+    cluster.wait_for_receipts(&operations, 20 * SECOND_US)
+}
+
+/// No view of a short epoch lasts long enough to lower a backoff, and none ends.
+#[test]
+fn short_epochs_end_the_backoff_and_the_small_blocks_of_an_outage() -> TestResult {
+    let mut cluster = start_cluster(7, 2)?;
+    let usual_timeout_us = cluster.get_status(0).view_timeout_us;
+    let outage = cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &Vec::from_iter(0..7));
+    let operation = cluster.submit_batch(0, "outage");
+    cluster.run_for(10 * SECOND_US)?;
+    cluster.remove_rule(outage);
+    cluster.wait_for_receipts(&[operation], 20 * SECOND_US)?;
+    assert!(cluster.get_status(0).view_timeout_us > 4 * usual_timeout_us);
+    for _ in 0..12 {
+        pass_closing_motions(&mut cluster, 1)?;
+        cluster.run_for(200 * MILLISECOND_US)?;
+    }
+    let (timeout_us, epoch) = (cluster.get_status(0).view_timeout_us, cluster.get_epoch());
+    assert!(timeout_us < usual_timeout_us * 3 / 2, "the view timeout is {timeout_us} us");
+    pass_closing_motions(&mut cluster, 100)?;
+    assert!(cluster.get_epoch() <= epoch + 6, "100 motions take {} epochs", cluster.get_epoch() - epoch);
+    Ok(())
+}
+
+/// A restart of the lane would withdraw the cause of the handover, and send again what a quorum holds.
+#[test]
+fn an_owner_that_the_leader_omits_under_overload_gets_a_handover_before_it_restarts_its_lane() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let options = LoadOptions {
+            batches_per_s: 3_000,
+            transfer_count: 100,
+            duration_s: 2,
+            seed,
+            ..build_options(25)
+        };
+        let config = ClusterConfig {
+            site_count: None,
+            max_latency_us: 5 * MILLISECOND_US,
+            max_sync_latency_us: 20 * MILLISECOND_US,
+            ..options.build_config()
+        };
+        let mut cluster = options.build_cluster_from(config);
+        cluster.start_and_warm_up().unwrap();
+        let (leader, owner) = (cluster.get_leader(), cluster.list_followers()[5]);
+        cluster.declare_faulty(leader);
+        cluster.add_rule(RuleAction::Drop, move |envelope| {
+            (envelope.sender, envelope.recipient) == (owner, leader)
+        });
+        let report = cluster.run_load(&options, |_, _| Ok(())).unwrap();
+        let restart_count = cluster.get_counter(owner, "lane_restarts");
+        assert!(report.view_change_count > 0 && restart_count == 0, "seed {seed}: {report}");
+    });
 }

@@ -240,3 +240,28 @@ fn no_leader_resigns_if_all_voters_execute_slowly() -> TestResult {
     assert_eq!(run_load_with_job_delays(40, 40)?.0, 0);
     Ok(())
 }
+
+/// The slow leader leaves a backlog that takes each voter longer to execute than work may wait.
+#[test]
+fn the_successor_of_a_slow_leader_keeps_its_view_under_the_backlog() -> TestResult {
+    let options = LoadOptions {
+        voter_count: 7,
+        link_mbit_s: None,
+        processor_cost_percent: 30,
+        min_execution_job_bytes: Some(1),
+        transfer_count: 32,
+        has_long_references: true,
+        duration_s: 3,
+        ..LoadOptions::default()
+    };
+    let mut cluster = options.build_cluster();
+    (0..7).for_each(|node| cluster.set_executor_cost(node, 3_000));
+    let report = cluster.run_load(&options, |cluster, second| {
+        if second == 1 {
+            cluster.set_executor_cost(cluster.get_leader(), 9_000);
+        }
+        Ok(())
+    })?;
+    assert_eq!(report.view_change_count, 1, "{report}");
+    Ok(())
+}

@@ -24,6 +24,9 @@ use crate::{
 
 /// An own lane that has stalled for this many timeouts of waiting work starts again.
 const RESTART_TIMEOUT_COUNT: u64 = 3;
+/// On full links a handover is due after three timeouts too. It must come first, because a restart withdraws its
+/// cause, and sends again what a quorum holds.
+const CONGESTED_RESTART_FACTOR: u64 = 2;
 /// A batch waits this many view timeouts for a predecessor that this node has not seen.
 const PREDECESSOR_TIMEOUT_COUNT: u64 = 2;
 /// A backoff does not fall while the ledger is idle.
@@ -226,11 +229,12 @@ impl WaitMonitor {
             pacing.get_credit_bytes(),
             pacing.get_prepare_us(),
         );
+        let factor = if work.outbox.is_congested(now_us) { CONGESTED_RESTART_FACTOR } else { 1 };
         let [small_wait_us, large_wait_us] =
             [(SizeClass::Small, 0), (SizeClass::Large, metering_us)].map(|(class, allowance_us)| {
                 let wait_us =
                     work.lanes.measure_wait_us(class, now_us).unwrap_or(0).saturating_sub(allowance_us);
-                if wait_us >= RESTART_TIMEOUT_COUNT * limits.timeout_us {
+                if wait_us >= factor * RESTART_TIMEOUT_COUNT * limits.timeout_us {
                     actions.push(Action::count_event("lane_restarts"));
                     work.lanes.restart_own_lane(class);
                     work.outbox.repeat_placements(|carrier| carrier == context.own_bank, now_us);

@@ -207,9 +207,10 @@ impl Pacemaker {
         self.timers.start_view(context);
     }
 
-    /// Views start at 0 again. Backoffs and budgets stay.
+    /// Views start at 0 again. The budgets stay.
     pub(super) fn start_epoch(&mut self) {
         self.handovers.start_epoch();
+        self.timers.start_epoch();
         (self.complaints, self.own_complaint) = Default::default();
     }
 

@@ -23,6 +23,10 @@ use crate::data_path::{
 const STALL_MARGIN_US: u64 = 1_500_000;
 /// A node whose own links have queues may cause its delays itself, so it waits this many times longer for a handover.
 const QUEUED_HANDOVER_FACTOR: u64 = 8;
+/// The same queues lengthen its timeout, so the factor raises that wait only up to this.
+const MAX_QUEUED_HANDOVER_US: u64 = 1_000_000;
+/// A run of failed views also ends with an epoch that closes this long after its last view.
+const FAILURE_MEMORY_US: u64 = 2_000_000;
 
 /// The timers that have expired at one review.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,6 +60,10 @@ pub(super) struct ViewTimers {
     lateness: Lateness,
     /// The length of the current run of short views, which a failed view begins.
     failed_view_count: u64,
+    /// When the last view ended within its epoch.
+    view_ended_us: u64,
+    /// The time of the last commit, if that came within half a timeout.
+    quick_commit_us: Option<u64>,
     /// How long each leader's last view has waited for its first cut, whose certificates take long on a slow link.
     first_cut_waits_us: BTreeMap<BankId, u64>,
     /// The median of `first_cut_waits_us`, so that one leader's late cut buys the next ones no time.
@@ -77,6 +85,17 @@ impl ViewTimers {
         if !context.has_lanes {
             // The timers restart, so the backlog that ended the last view looks on time for three timeouts.
             self.lateness.delay_recovery(context.now_us + 4 * context.base_timeout_us);
+        }
+    }
+
+    /// Runs after a closing block's commit. Short epochs have no established view and no end of a view, so they would
+    /// keep the backoffs of an earlier outage forever.
+    pub fn start_epoch(&mut self) {
+        let Some(commit_us) = self.quick_commit_us.take() else { return };
+        self.commit_backoff.halve();
+        self.work_backoff.halve();
+        if commit_us >= self.view_ended_us + FAILURE_MEMORY_US {
+            self.failed_view_count = 0;
         }
     }
 
@@ -133,7 +152,9 @@ impl ViewTimers {
         let is_within_half_timeout = |since_us: u64| context.now_us - since_us < context.base_timeout_us / 2;
         // The first blocks of a view are quick even under overload, so they prove nothing.
         let is_established = context.get_view_age_us() >= 2 * self.compute_view_timeout_us(context);
-        if is_established && self.waiting_since_us.is_some_and(is_within_half_timeout) {
+        let is_quick = self.waiting_since_us.is_some_and(is_within_half_timeout);
+        self.quick_commit_us = is_quick.then_some(context.now_us);
+        if is_established && is_quick {
             match context.has_lanes {
                 true => self.commit_backoff = ViewBackoff::default(),
                 // The time of a block follows its size, so one quick block says little about the next.
@@ -241,13 +262,15 @@ impl ViewTimers {
         }
         let factor = if context.now_us < self.queued_until_us { QUEUED_HANDOVER_FACTOR } else { 1 };
         // Without lanes, an earlier handover keeps staged batches on slow links from being ordered.
-        let overdue_limit_us = factor * limits.timeout_us / if context.has_lanes { 4 } else { 2 };
+        let idle_limit_us = limits.timeout_us / if context.has_lanes { 4 } else { 2 };
+        let overdue_limit_us = idle_limit_us.max(MAX_QUEUED_HANDOVER_US.min(factor * idle_limit_us));
         waits.own_us >= limits.proposal_us && self.lateness.get_overdue_us() >= overdue_limit_us
     }
 
     /// Adjusts the backoffs. A quick view change shows that the leader was slow and the network was not.
     pub fn end_view(&mut self, context: &ViewContext, outcome: ViewOutcome) {
         let was_slow = self.has_expired() && context.now_us - self.expiry_us >= context.base_timeout_us / 2;
+        (self.view_ended_us, self.quick_commit_us) = (context.now_us, None);
         let was_late = self.lateness.was_late();
         let has_failed =
             self.has_expired() || was_late || outcome.has_invalid_proposal || outcome.has_stalled;
