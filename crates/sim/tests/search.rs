@@ -115,7 +115,7 @@ struct DamageCheck {
     vote_routing: Option<VoteRouting>,
     seed: u64,
     max_wait_us: u64,
-    /// Of the last second's p99 to the fault-free one.
+    /// The greatest ratio of the last second's p99 to the fault-free one.
     max_p99_ratio: u64,
 }
 
