@@ -11,7 +11,7 @@ use crate::{
         lanes::{Lanes, RangeContent, Skip, find_forged_batches},
     },
     ordering::{
-        chain::BlockLanes,
+        chain::{BlockLanes, Chain},
         proposals::{MAX_BLOCK_BYTES, MAX_MARKER_COUNT},
     },
 };
@@ -20,8 +20,12 @@ use crate::{
 const MAX_RANGE_BYTES: usize = MAX_BLOCK_BYTES - MAX_BLOCK_BYTES / 8;
 
 impl Cut {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.ranges.is_empty() && self.proposal.payload.is_empty()
+    /// Returns true if `chain` holds the parent, and its branch has room for the block.
+    pub(crate) fn can_attach(&self, chain: &Chain) -> bool {
+        chain.can_attach_header(
+            &self.proposal.header,
+            self.ranges.is_empty() && self.proposal.payload.is_empty(),
+        )
     }
 
     /// Returns false for a cut that no correct leader sends, and whose lookup alone would be costly.

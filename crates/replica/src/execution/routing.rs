@@ -70,7 +70,7 @@ impl<S: Store> Replica<S> {
         let is_cut_pending = self
             .executor
             .find_oldest_cut()
-            .is_some_and(|(key, cut)| self.pulls.has_cut(key) && self.can_attach_cut(cut));
+            .is_some_and(|(key, cut)| self.pulls.has_cut(key) && cut.can_attach(&self.chain));
         let context = JobContext { chain: &self.chain, slot: self.find_proposal_slot(), is_cut_pending };
         let outcome = self.executor.finish_job(result, &context)?;
         self.update_utilization();

@@ -63,16 +63,12 @@ impl<S: Store> Replica<S> {
         Ok(Disposition::Done)
     }
 
-    pub(crate) fn can_attach_cut(&self, cut: &Cut) -> bool {
-        self.chain.can_attach_header(&cut.proposal.header, cut.is_empty())
-    }
-
     /// Returns false if neither a complete cut nor a preview can execute yet.
     pub(crate) fn rebuild_next_block(&mut self) -> Fallible<bool> {
         let queued_parent = self.executor.find_extensible_header().map(BlockRef::from_header);
         let found = self.pulls.find_complete_cut(&self.lanes, |cut| match &queued_parent {
             Some(parent) => get_parent_key(&cut.proposal.header) == get_block_key(parent),
-            None => !self.executor.is_busy() && self.can_attach_cut(cut),
+            None => !self.executor.is_busy() && cut.can_attach(&self.chain),
         });
         let Some((key, cut, justification, contents)) = found else {
             return self.execute_preview(queued_parent);
