@@ -17,7 +17,7 @@ use crate::{
     execution::{check_certified_state, execute_block},
     ordering::chain::{Chain, compute_block_key},
     state::EpochState,
-    sync::catch_up::pages::execute_page,
+    sync::{catch_up::pages::execute_page, recovery::LossChange},
 };
 
 impl<S: Store> Replica<S> {
@@ -207,8 +207,10 @@ impl<S: Store> Replica<S> {
                 let executed = execute_page(&self.chain, self.storage.get_table(), &page)?;
                 self.store_page(Verified::assume_verified(page.certificate), executed)?
             }
-            Record::DataLoss(id) => self.set_data_loss(id)?,
-            Record::LossAccepted(is_accepted) => self.set_loss_accepted(is_accepted)?,
+            Record::DataLoss(id) => self.apply_loss_change(LossChange::Mark(id))?,
+            Record::LossAccepted(is_accepted) => {
+                self.apply_loss_change(LossChange::Acceptance(is_accepted))?
+            }
             Record::Links(links) => self.state_sync.keep_logged_links(links),
             Record::Snapshot(snapshot) => self.install_snapshot(*snapshot)?,
             Record::Entries(entries) => self.store_newer_entries(DecodedEntries::from_encoded(entries)?)?,

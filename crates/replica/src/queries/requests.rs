@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
-use meridel_types::{BankId, Entry, Hash, Item};
+use meridel_types::{BankId, Entry, Error, Hash, Item, api::Response};
 
-use crate::{RequestId, data_path::outbox::EntryId, hash_multimap::HashMultimap};
+use crate::{Output, RequestId, data_path::outbox::EntryId, hash_multimap::HashMultimap};
 
 /// The signing digest of a request's item if that is a batch, and the request.
 type WaiterKey = (Hash, RequestId);
@@ -78,6 +78,17 @@ impl Requests {
 
     pub(super) fn drop_closed_receipts(&mut self) {
         self.ready.retain(|(id, ..)| self.open.contains_key(id));
+    }
+
+    /// Closes the requests that wait only for a detached chain, and returns their responses with `error`.
+    pub fn refuse_ready_receipts(&mut self, error: &Error) -> Vec<Output> {
+        let ids = self.take_ready_receipts().into_iter().map(|(id, ..)| id);
+        ids.filter_map(|id| self.finish_request(id, Response::Error(error.clone()))).collect()
+    }
+
+    /// Closes the request, and returns `response` as an output unless it was not open.
+    pub(super) fn finish_request(&mut self, id: RequestId, response: Response) -> Option<Output> {
+        self.close_request(id).then_some(Output::Respond { id, response })
     }
 
     pub fn is_open(&self, id: RequestId) -> bool {

@@ -11,7 +11,7 @@ use super::{
     reads::select_authentic_blocks,
 };
 use crate::{
-    Fallible, MarkedBlock, Output, Replica, RequestId, Store, Work,
+    Fallible, MarkedBlock, Replica, RequestId, Store, Work,
     data_path::inline_work::Duty,
     message::compute_marker_key,
     ordering::monitor::RaisedFlag,
@@ -20,9 +20,7 @@ use crate::{
 
 impl<S: Store> Replica<S> {
     pub(crate) fn respond(&mut self, id: RequestId, response: Response) {
-        if self.requests.close_request(id) {
-            self.outputs.push(Output::Respond { id, response });
-        }
+        self.outputs.extend(self.requests.finish_request(id, response));
     }
 
     pub(crate) fn dispatch_request(&mut self, id: RequestId, request: Request) -> Fallible {
@@ -117,15 +115,6 @@ impl<S: Store> Replica<S> {
             }
         }
         Ok(())
-    }
-
-    /// Answers the requests whose receipts wait until this node is attached.
-    pub(crate) fn refuse_waiting_receipts(&mut self, error: &Error) {
-        if self.chain.is_detached() {
-            for (id, ..) in self.requests.take_ready_receipts() {
-                self.respond(id, Response::Error(error.clone()));
-            }
-        }
     }
 
     pub(crate) fn submit_read_marker(&mut self) {

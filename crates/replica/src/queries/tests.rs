@@ -9,9 +9,9 @@ use super::{
     availability::Availability,
     history::{HistoryQueries, build_response},
     reads::{Reads, select_authentic_blocks},
-    requests::Requests,
+    requests::{EntrySource, Requests},
 };
-use crate::{MarkedBlock, persistence::tests::TestNode, testing::get_bank};
+use crate::{MarkedBlock, Output, persistence::tests::TestNode, testing::get_bank};
 
 fn commit_markers(node: &mut TestNode, read_markers: &[Hash]) -> MarkedBlock {
     node.commit_block(Payload { items: Vec::new(), read_markers: read_markers.to_vec() })
@@ -34,6 +34,16 @@ fn a_commit_answers_each_open_request_for_its_item_once() {
     let ready = requests.take_ready_receipts();
     assert_eq!(Vec::from_iter(ready.iter().map(|(id, position, _)| (*id, *position))), [(3, 7)]);
     assert_eq!(requests.take_waiters(&other.compute_key()), [(4, other)]);
+}
+
+#[test]
+fn a_waiting_receipt_is_refused_once_and_only_while_its_request_is_open() {
+    let mut requests = Requests::default();
+    [1, 3].into_iter().for_each(|id| requests.open_request(id));
+    [1, 2, 1].into_iter().for_each(|id| requests.queue_receipt(id, 0, EntrySource::Store));
+    let outputs = requests.refuse_ready_receipts(&ErrorCode::Unavailable.with("behind"));
+    assert!(matches!(outputs[..], [Output::Respond { id: 1, response: Response::Error(_) }]), "{outputs:?}");
+    assert_eq!([1, 3].map(|id| requests.is_open(id)), [false, true]);
 }
 
 #[test]

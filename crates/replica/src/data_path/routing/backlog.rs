@@ -149,7 +149,9 @@ impl<S: Store> Replica<S> {
             select_reached_value(sizes, usize::from(self.epoch.membership.get_fault_bound()) + 1);
         if self.catch_up.record_sizes(self.chain.ledger.get_size(), claimed_size, now_us) {
             let error = ErrorCode::Unavailable.with("the node is over a second behind the ledger, and the request may still take effect; repeat it through another node");
-            self.refuse_waiting_receipts(&error);
+            if self.chain.is_detached() {
+                self.outputs.extend(self.requests.refuse_ready_receipts(&error));
+            }
             // One missed staged batch causes such a lag, and a withdrawn offer wastes every copy of its batch.
             let answers = self.outbox.refuse_entries(|id, _| !self.staging.has_offer(id), &error, now_us);
             self.perform_data_path_actions(answers);

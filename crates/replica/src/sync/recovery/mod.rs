@@ -9,11 +9,11 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use meridel_consensus::{DurableState, Fence};
+use meridel_consensus::{DurableState, Fence, Signer};
 use meridel_ledger::Ledger;
 use meridel_types::{
     BankId, Certificate, EpochLink, Error, ErrorCode, MemberProof, Nonce, RecoveryOrder, Verified,
-    api::MemberState,
+    api::{ACCEPTED_LOSS_COUNTER, MemberState, REPAIRED_LOSS_COUNTER},
 };
 
 use self::{context::RecoveryContext, evidence::UnverifiedDisk};
@@ -44,6 +44,24 @@ impl Claim {
 enum RecoveryAction {
     SetFence,
     RequestAnswers,
+}
+
+/// A change that the caller must log and sync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LossChange {
+    /// Sets the data loss mark to this id, or clears it.
+    Mark(Option<Nonce>),
+    /// Starts or ends the effect of a recovery order.
+    Acceptance(bool),
+}
+
+impl From<LossChange> for Record {
+    fn from(change: LossChange) -> Self {
+        match change {
+            LossChange::Mark(id) => Self::DataLoss(id),
+            LossChange::Acceptance(is_accepted) => Self::LossAccepted(is_accepted),
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -84,17 +102,23 @@ impl Recovery {
         self.data_loss_id.is_some() || self.is_loss_accepted
     }
 
-    fn set_data_loss_id(&mut self, id: Option<Nonce>) {
-        self.data_loss_id = id;
-    }
-
     fn is_loss_accepted(&self) -> bool {
         self.is_loss_accepted
     }
 
-    /// Returns true if the value has changed.
-    fn set_loss_accepted(&mut self, is_accepted: bool) -> bool {
-        std::mem::replace(&mut self.is_loss_accepted, is_accepted) != is_accepted
+    /// Keeps the mark of `signer` equal to the own. Returns the counter of the alert that `change` starts or ends.
+    fn apply_change(&mut self, change: LossChange, signer: &mut Signer) -> Option<&'static str> {
+        match change {
+            LossChange::Mark(id) => {
+                self.data_loss_id = id;
+                signer.set_data_loss(id.is_some());
+                None
+            }
+            LossChange::Acceptance(is_accepted) => {
+                let has_changed = std::mem::replace(&mut self.is_loss_accepted, is_accepted) != is_accepted;
+                has_changed.then_some(if is_accepted { ACCEPTED_LOSS_COUNTER } else { REPAIRED_LOSS_COUNTER })
+            }
+        }
     }
 
     /// Returns the records that keep the state of a loss in a checkpoint.
@@ -313,6 +337,15 @@ impl Recovery {
         }
     }
 
+    /// Returns the next change with which the repair of a loss ends.
+    fn find_repair_change(&self, context: &RecoveryContext) -> Option<LossChange> {
+        if self.can_clear_mark(context) {
+            tracing::info!("the repair is complete");
+            return Some(LossChange::Mark(None));
+        }
+        self.can_end_order(context).then_some(LossChange::Acceptance(false))
+    }
+
     /// The signer clears its mark on a commit above its fence. An observer needs no commit, which
     /// it could not request: it has signed nothing in this epoch, and no later one has begun.
     fn can_clear_mark(&self, context: &RecoveryContext) -> bool {
@@ -333,13 +366,14 @@ impl Recovery {
             }
     }
 
-    /// Checks all of `order` but its approvals.
+    /// Checks all of `order` but its approvals, and returns its changes. The acceptance precedes the end of the
+    /// mark, so that no prefix of the log shows an intact disk.
     fn check_order(
         &self,
         order: &RecoveryOrder,
         is_key_unavailable: bool,
         context: &RecoveryContext,
-    ) -> Result<(), Error> {
+    ) -> Result<[LossChange; 2], Error> {
         let (membership, bank) = (&context.membership, context.own_bank);
         let (fault_bound, answers) = (usize::from(membership.get_fault_bound()), &self.answers);
         let intact_count = answers.values().filter(|claim| !claim.is_loss_accepted).count();
@@ -378,7 +412,7 @@ impl Recovery {
                 fault_bound + 1
             ))
         } else {
-            return Ok(());
+            return Ok([LossChange::Acceptance(true), LossChange::Mark(None)]);
         };
         Err(refusal)
     }

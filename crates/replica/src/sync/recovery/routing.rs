@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use meridel_consensus::Fence;
 use meridel_types::{
-    BankId, Certificate, EpochLink, Error, Nonce, SignedRecoveryOrder, Verified,
-    api::{ACCEPTED_LOSS_COUNTER, REPAIRED_LOSS_COUNTER},
+    BankId, Certificate, EpochLink, Error, Nonce, SignedRecoveryOrder, Verified, api::ACCEPTED_LOSS_COUNTER,
 };
 
-use super::{RecoveryAction, context::RecoveryContext};
-use crate::{Fallible, Message, Progress, RecoveryAnswer, Replica, Store, persistence::records::Record};
+use super::{LossChange, RecoveryAction, context::RecoveryContext};
+use crate::{Fallible, Message, Progress, RecoveryAnswer, Replica, Store};
 
 impl<S: Store> Replica<S> {
     pub(crate) fn is_recovering(&self) -> bool {
@@ -161,31 +160,20 @@ impl<S: Store> Replica<S> {
         tracing::warn!(cause, data_loss_id = %id, "this node lost data, and repairs itself from its peers");
         self.count_event("data_losses");
         self.schedule_tick();
-        self.set_data_loss(Some(id))
+        self.apply_loss_change(LossChange::Mark(Some(id)))
     }
 
-    pub(crate) fn set_data_loss(&mut self, id: Option<Nonce>) -> Fallible {
-        self.recovery.set_data_loss_id(id);
-        self.epoch.signer.set_data_loss(id.is_some());
-        self.log.require_sync();
-        self.append_record(&Record::DataLoss(id))
-    }
-
-    pub(crate) fn set_loss_accepted(&mut self, is_accepted: bool) -> Fallible {
-        if self.recovery.set_loss_accepted(is_accepted) {
-            self.count_event(if is_accepted { ACCEPTED_LOSS_COUNTER } else { REPAIRED_LOSS_COUNTER });
+    pub(crate) fn apply_loss_change(&mut self, change: LossChange) -> Fallible {
+        if let Some(counter) = self.recovery.apply_change(change, &mut self.epoch.signer) {
+            self.count_event(counter);
         }
         self.log.require_sync();
-        self.append_record(&Record::LossAccepted(is_accepted))
+        self.append_record(&change.into())
     }
 
     pub(crate) fn record_cleared_data_loss(&mut self) -> Fallible {
-        if self.recovery.can_clear_mark(&self.build_recovery_context()) {
-            tracing::info!("the repair is complete");
-            self.set_data_loss(None)?;
-        }
-        if self.recovery.can_end_order(&self.build_recovery_context()) {
-            self.set_loss_accepted(false)?;
+        while let Some(change) = self.recovery.find_repair_change(&self.build_recovery_context()) {
+            self.apply_loss_change(change)?;
         }
         Ok(())
     }
@@ -197,14 +185,13 @@ impl<S: Store> Replica<S> {
         let (context, is_key_unavailable) =
             (self.build_recovery_context(), self.epoch.signer.is_key_unavailable());
         let checked = self.recovery.check_order(order, is_key_unavailable, &context);
-        if let Err(error) =
-            checked.and_then(|()| self.chain.ledger.verify_approvals(&order.compute_digest(), approvals))
-        {
-            return Ok(Err(error));
-        }
+        let verify_approvals = || self.chain.ledger.verify_approvals(&order.compute_digest(), approvals);
+        let changes = match checked.and_then(|changes| verify_approvals().map(|()| changes)) {
+            Ok(changes) => changes,
+            Err(error) => return Ok(Err(error)),
+        };
         tracing::warn!("a recovery order clears the data loss mark");
         self.due.view_review = true;
-        self.set_loss_accepted(true)?;
-        self.set_data_loss(None).map(Ok)
+        changes.into_iter().try_for_each(|change| self.apply_loss_change(change)).map(Ok)
     }
 }

@@ -7,9 +7,12 @@ use meridel_types::{
     Certificate, ErrorCode, Hash, Nonce, Rank, RecoveryOrder, TimeoutCertificate, Verified, api::MemberState,
 };
 
-use super::{Recovery, RecoveryAction, RecoveryContext};
+use super::{LossChange, Recovery, RecoveryAction, RecoveryContext};
 use crate::{
-    Message, Progress, RecoveryAnswer, persistence::tests::TestNode, state::Witnesses, testing::get_bank,
+    Message, Progress, RecoveryAnswer,
+    persistence::tests::TestNode,
+    state::Witnesses,
+    testing::{self, get_bank},
 };
 
 const NONCE: Nonce = Nonce([1; 16]);
@@ -49,8 +52,14 @@ impl Fixture {
         }
     }
 
+    fn apply_change(&mut self, change: LossChange) {
+        let mut signer = testing::Fixture::new(4, 1).epoch.signer;
+        self.recovery.apply_change(change, &mut signer);
+        assert_eq!(signer.has_lost_data(), matches!(change, LossChange::Mark(Some(_))));
+    }
+
     fn mark_loss(&mut self) {
-        self.recovery.set_data_loss_id(Some(NONCE));
+        self.apply_change(LossChange::Mark(Some(NONCE)));
         (self.context.is_signer_marked, self.context.required_answer_count) = (true, 3);
     }
 
@@ -127,7 +136,7 @@ fn an_own_commit_vote_above_the_disk_reveals_a_loss_until_the_first_vote_of_this
         ("no own signature", 1, |fixture| fixture.context.signer_index = Some(3), false),
         ("a replay", 1, |fixture| fixture.context.is_replaying = true, false),
         ("a mark", 1, Fixture::mark_loss, false),
-        ("an order", 1, |fixture| _ = fixture.recovery.set_loss_accepted(true), false),
+        ("an order", 1, |fixture| fixture.apply_change(LossChange::Acceptance(true)), false),
         ("a fence", 1, |fixture| fixture.context.fence = FENCE, true),
         (
             "a view above the fence",
@@ -264,7 +273,8 @@ fn an_order_must_name_the_mark_and_leave_f_plus_1_intact_disks() {
         let mut order = RecoveryOrder { chain_id, epoch: 0, marks: vec![(get_bank(0), NONCE)] };
         change(&mut order);
         let result = fixture.recovery.check_order(&order, false, &fixture.context);
-        assert_eq!(result.err().map(|error| error.code), expected, "case {index}");
+        let expected = expected.map_or(Ok([LossChange::Acceptance(true), LossChange::Mark(None)]), Err);
+        assert_eq!(result.map_err(|error| error.code), expected, "case {index}");
     }
 }
 
@@ -280,7 +290,7 @@ fn a_repair_ends_only_above_the_last_fence() {
     ] {
         let mut fixture = Fixture::new(0);
         fixture.mark_loss();
-        fixture.recovery.set_loss_accepted(true);
+        fixture.apply_change(LossChange::Acceptance(true));
         let Fixture { recovery, mut context, .. } = fixture;
         (context.fence, context.progress.committed_rank.view) = (fence, view);
         assert!(!recovery.can_clear_mark(&context), "a voter waits for its signer");
@@ -303,8 +313,7 @@ fn f_plus_1_voters_decide_whether_the_members_are_current() {
         (true, [intact, lost], true),
         (true, [intact, (0, None)], true),
     ] {
-        let mut recovery = Recovery::default();
-        recovery.set_data_loss_id(has_lost_data.then_some(NONCE));
+        let recovery = Recovery { data_loss_id: has_lost_data.then_some(NONCE), ..Recovery::default() };
         assert_eq!(
             recovery.has_unconfirmed_members(voters.into_iter(), (0, 1), false),
             expected,
