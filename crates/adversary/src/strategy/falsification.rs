@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridel_replica::{LaneRange, LaneStatus, Message, StagingMessage};
+use meridel_replica::{LaneRange, LaneStatus, LinkProbe, Message, StagingMessage};
 
 use super::{FalseValue, Field};
 use crate::blocks::find_staged_proposal;
@@ -50,6 +50,10 @@ pub fn falsify_field(message: &mut Message, field: Field, value: FalseValue) {
         (Field::SentTime, Message::Status(status)) => replace(&mut status.sent_us),
         (Field::EchoTime, Message::Status(status)) => replace(&mut status.echo_us),
         (Field::QueueTime, Message::Status(status)) => replace(&mut status.queue_us),
+        (Field::SentTime | Field::EchoTime, Message::LinkProbe(probe)) => match Arc::make_mut(probe) {
+            LinkProbe::Reply { received_us, .. } if field == Field::SentTime => replace(received_us),
+            LinkProbe::Request { sent_us, .. } | LinkProbe::Reply { sent_us, .. } => replace(sent_us),
+        },
         (Field::Credit, Message::Cut(cut)) => {
             value.replace_narrow_value(&mut Arc::make_mut(cut).credit_bytes)
         }

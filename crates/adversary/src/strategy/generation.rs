@@ -169,7 +169,7 @@ impl<R: Rng> Generator<'_, R> {
         let (view_offset, claim, bytes) = (self.draw_offset(), self.draw_claim(), self.draw_bytes());
         let voter_index = self.0.random_range(0..1000);
         let work = self.choose_value(WorkKind::VARIANTS);
-        match self.0.random_range(0..31) {
+        match self.0.random_range(0..34) {
             0 => Template::Proposal { bytes },
             1 => {
                 Template::Vote { view_offset, height_offset: self.draw_offset(), is_commit: self.0.random() }
@@ -194,6 +194,9 @@ impl<R: Rng> Generator<'_, R> {
             21 | 22 => Template::Forward { work, bytes, is_overdue: self.0.random() },
             23..=25 => Template::Handoff { work, bytes },
             30 => Template::LeaderReport { view_offset },
+            31 => Template::UtilizationRequest,
+            32 => Template::Utilization { percent: self.0.random() },
+            33 => Template::LinkProbe { bytes },
             _ => Template::LaneData {
                 work,
                 bytes: self.draw_magnitude(100, MAX_LANE_DATA_BYTES),
@@ -266,13 +269,10 @@ impl Field {
     fn is_in_kind(self, kind: MessageKind) -> bool {
         use MessageKind::*;
         match self {
-            Self::SentTime
-            | Self::EchoTime
-            | Self::QueueTime
-            | Self::Floor
-            | Self::ReceivedEnd
-            | Self::ResolvedEnd
-            | Self::Grant => kind == Status,
+            Self::SentTime | Self::EchoTime => matches!(kind, Status | LinkProbe),
+            Self::QueueTime | Self::Floor | Self::ReceivedEnd | Self::ResolvedEnd | Self::Grant => {
+                kind == Status
+            }
             Self::Credit => kind == Proposal,
             Self::LaneStart => kind == LaneData,
             Self::RangeStart | Self::RangeLength | Self::Checksum => {

@@ -297,6 +297,15 @@ pub enum Template {
     LeaderReport {
         view_offset: i16,
     },
+    UtilizationRequest,
+    /// A claim about the member's executor, which may make a saturated leader resign.
+    Utilization {
+        percent: u8,
+    },
+    /// A request for a reply, with `bytes` of padding.
+    LinkProbe {
+        bytes: u32,
+    },
     /// The start of a large message that never ends.
     Fragment,
     /// A claim to be near the voter with this index.
@@ -364,7 +373,7 @@ pub enum Claim {
 }
 
 /// A message in a relay request has the kind of its content, and also the kind `Relay`.
-/// A cut also has the kind `Proposal`.
+/// A cut also has the kind `Proposal`, and a probe or a utilization the kind `Status`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::VariantArray)]
 #[serde(rename_all = "snake_case")]
 #[derive(strum::IntoStaticStr)]
@@ -408,6 +417,8 @@ pub enum MessageKind {
     RepairResponse,
     HealthReport,
     Staging,
+    LinkProbe,
+    Utilization,
 }
 
 impl MessageKind {
@@ -440,10 +451,9 @@ impl MessageKind {
             Message::Fragment(_) => Self::Fragment,
             Message::Site(_) => Self::Site,
             Message::Cut(_) | Message::CutPreview(_) => Self::Cut,
-            Message::Status(_)
-            | Message::LinkProbe(_)
-            | Message::UtilizationRequest
-            | Message::Utilization { .. } => Self::Status,
+            Message::Status(_) => Self::Status,
+            Message::LinkProbe(_) => Self::LinkProbe,
+            Message::UtilizationRequest | Message::Utilization { .. } => Self::Utilization,
             Message::LaneData(_) | Message::LaneReference(_) | Message::Chunks(_) => Self::LaneData,
             Message::Acknowledgments(_) | Message::ChunkRequest(_) => Self::Acknowledgments,
             Message::Handoff { .. } => Self::Handoff,
@@ -460,6 +470,10 @@ impl MessageKind {
         match (self, message) {
             (Self::Any, _)
             | (Self::Proposal, Message::Cut(_))
+            | (
+                Self::Status,
+                Message::LinkProbe(_) | Message::UtilizationRequest | Message::Utilization { .. },
+            )
             | (Self::Relay, Message::Relay(_))
             | (Self::Forward, Message::Forward { .. }) => true,
             _ => self == Self::from_message(message),

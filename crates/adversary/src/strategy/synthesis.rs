@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use meridel_replica::{
-    Acknowledgments, EntryRequest, Fragment, LaneRange, Message, Now, Proposal, PullRequest, Relay, Relayed,
-    SnapshotRequest, Status, SyncRequest, Timeout, Work,
+    Acknowledgments, EntryRequest, Fragment, LaneRange, LinkProbe, Message, Now, Proposal, PullRequest,
+    Relay, Relayed, SnapshotRequest, Status, SyncRequest, Timeout, Work,
 };
 use meridel_types::{
     Accusation, Batch, Hash, Header, Item, MAX_AMOUNT, MAX_TRANSFER_COUNT, Nonce, Payload, SecretKey,
@@ -191,6 +191,13 @@ impl Synthesizer {
             },
             Template::LeaderReport { view_offset } => {
                 Message::LeaderReport { epoch, view: get_view(view_offset) }
+            }
+            Template::UtilizationRequest => Message::UtilizationRequest,
+            Template::Utilization { percent } => Message::Utilization { percent },
+            Template::LinkProbe { bytes } => {
+                let request =
+                    LinkProbe::Request { sent_us: now.monotonic_us, padding: vec![0; bytes as usize] };
+                Message::LinkProbe(Arc::new(request))
             }
             // Each recipient's message depends on what it has been sent. See `LaneWriter`.
             Template::LaneData { .. } => return None,

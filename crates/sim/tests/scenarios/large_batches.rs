@@ -305,3 +305,33 @@ fn saturated_processors_do_not_slow_large_batches_on_idle_links() {
     let missing_count = large_operations.iter().filter(|&&operation| !has_receipt(operation)).count();
     assert!(missing_count == 0, "{missing_count} of 40 large batches have no receipt after 5 s");
 }
+
+/// Unlike its peers, the owner has no late ticks that would explain the delays of its packets.
+#[test]
+fn an_idle_owner_among_saturated_peers_gets_its_large_batches_ordered() -> TestResult {
+    const OWNER: usize = 6;
+    let options = LoadOptions {
+        voter_count: 7,
+        site_count: 1,
+        link_mbit_s: None,
+        processor_cost_percent: 1_600,
+        ..LoadOptions::default()
+    };
+    let config = ClusterConfig { signature_scheme: SignatureScheme::Bls12381, ..options.build_config() };
+    let mut cluster = options.build_cluster_from(config);
+    cluster.set_capacity(OWNER, meridel_sim::Capacity::new(None));
+    cluster.start_and_warm_up()?;
+    let (mut operations, mut index) = (Vec::new(), 0);
+    // 50 small batches in each second, and in the first four also 240 kB of large ones.
+    while index < 200 || (index < 700 && operations.iter().any(|id| cluster.find_response(*id).is_none())) {
+        cluster.submit_load_batch(index % 7, 2);
+        if index < 200 && index % 10 == 0 {
+            let item = build_padding_batch(&cluster, OWNER, &format!("large-{index}"), 290);
+            operations.push(cluster.submit_once(OWNER, item));
+        }
+        cluster.run_for(20 * MILLISECOND_US)?;
+        index += 1;
+    }
+    // At 12 kB/s they would take 80 s.
+    cluster.wait_for_receipts(&operations, 2 * PROGRESS_TIMEOUT_US)
+}
