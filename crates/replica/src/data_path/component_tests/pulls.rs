@@ -219,6 +219,22 @@ fn without_responses_only_the_first_missing_block_is_requested_again_and_again()
 }
 
 #[test]
+fn a_voter_with_a_full_downlink_repeats_few_requests() {
+    let mut pulls = Pulls::new(QUORUMS);
+    let cut = Arc::new(Cut {
+        proposal: build_proposal(),
+        ranges: vec![build_content(2, 1).range],
+        credit_bytes: 0,
+    });
+    (1..=8).for_each(|height| pulls.insert_cut((height, Hash::ZERO), Arc::clone(&cut), None, 0));
+    let count_requests = |step: u64| {
+        take_requests(&mut pulls, Timing { inbound_queue_us: 200_000, ..build_timing(step * 10_000) }).len()
+    };
+    // In 3 s, one request for each block, and two more for the first.
+    assert_eq!((0..300).map(count_requests).sum::<usize>(), 8 + 2);
+}
+
+#[test]
 fn a_pulled_range_counts_only_from_an_asked_source_with_its_length_and_signatures() {
     let RangeContent { range, batches, .. } = build_content(2, 1);
     let forged = CONSORTIUM.build_batch(2, "a", &[(3, 1)]).sign(&CONSORTIUM.secrets[1].payment_key);

@@ -26,8 +26,8 @@ const WITHHELD_PULL_DELAY_US: u64 = 4_000;
 /// A pulled range raises its lane's score by two, and a held one lowers it by one.
 const WITHHELD_SCORE: u8 = 4;
 const MAX_SCORE: u8 = 16;
-/// A response may take this much longer than a round trip, and the time of its bytes at 100 Mbit/s.
-/// Both double with each attempt, so neither assumes a rate.
+/// A response may take this much longer than a round trip, and the time of its bytes at 100 Mbit/s and of the downlink's
+/// queue. All double with each attempt, so none assumes a rate.
 const RESPONSE_MARGIN_US: u64 = 20_000;
 const RESPONSE_BYTES_PER_US: u64 = 12;
 const MAX_DOUBLING_COUNT: u32 = 5;
@@ -35,6 +35,8 @@ const MAX_DOUBLING_COUNT: u32 = 5;
 const MAX_PULLED_BLOCK_COUNT: usize = 32;
 /// For a block above one that is being pulled. On a full link each further request would only add a copy.
 const MAX_EARLY_ATTEMPT_COUNT: u32 = 2;
+/// With this queue on the own downlink, a late response is probably in it, and such a block is requested once.
+const FULL_DOWNLINK_QUEUE_US: u64 = 50_000;
 
 /// A cut with the batches of each of its ranges.
 type CompleteCut = (BlockKey, Arc<Cut>, Option<VerifiedJustification>, Vec<RangeContent>);
@@ -345,7 +347,8 @@ impl Pulls {
                 continue;
             }
             let is_early = deadline_us < u64::MAX;
-            if is_early && block.attempt_count >= MAX_EARLY_ATTEMPT_COUNT {
+            let is_full = timing.inbound_queue_us >= FULL_DOWNLINK_QUEUE_US;
+            if is_early && block.attempt_count >= if is_full { 1 } else { MAX_EARLY_ATTEMPT_COUNT } {
                 continue;
             }
             if let Some((source, _)) = block.request {
@@ -382,7 +385,8 @@ impl Pulls {
             let pulled = named.filter(|range| block.needs_whole || ranges.contains(range));
             let byte_count =
                 pulled.fold(0, |sum: u64, range| sum.saturating_add(range.length)).min(KEPT_BYTES as u64);
-            let wait_us = RESPONSE_MARGIN_US + byte_count / RESPONSE_BYTES_PER_US;
+            let wait_us =
+                RESPONSE_MARGIN_US + byte_count / RESPONSE_BYTES_PER_US + 2 * timing.inbound_queue_us;
             let due_us = now_us
                 + timing.round_trip_us
                 + 2 * timing.inbound_queue_us
