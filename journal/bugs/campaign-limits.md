@@ -126,3 +126,18 @@ The whole time also raised the skips in `a_chained_backlog_crosses_slow_links_ab
 Plan 63721 has since begun to draw requests for the queue, so it no longer has the mix that failed. Its scenario forces the cause.
 
 **Remaining.** While the quorum needs a voter with 40% of the others' link and the load exceeds it, views still end three or four times a second. The ledger commits at that link's rate, and no batch waits 2 s.
+
+## The three failures of the first 100,000 at 766001fb
+
+| Seed | Cause | Fix | Its plan, before and after |
+|---|---|---|---|
+| 87895 | [Short epochs kept a backoff](backoff-outlasts-epochs.md) | A quickly closed epoch halves it | 10 and 0 failures in 1,000 runs |
+| 61132 | Under overload a faulty leader omitted one owner. On full links its handover and the restart of its lane were both due after three timeouts. The restart withdrew the handover's cause, and the owner's queues lengthened the next wait. | Under congestion the restart takes six timeouts, and queues extend the wait for a handover only to 1 s | The longest wait in 60 runs: 5,141 and 3,527 ms |
+| 47009 | The quorum needed a voter with 10 Mbit/s. It asked up to five sources for the same ranges, whose answers were all in its own queue, and fell seconds behind. | The time for a response doubles with the downlink's queue too, and a later block is requested once while that queue is 50 ms | The longest wait in 400 runs: 5,558 and 4,249 ms; 52 and 38 runs had one over 3 s |
+
+The tests are `short_epochs_end_the_backoff_and_the_small_blocks_of_an_outage`, `an_owner_that_the_leader_omits_under_overload_gets_a_handover_before_it_restarts_its_lane` and `a_voter_with_a_full_downlink_repeats_few_requests`.
+
+**What failed,** for 47009. No early request at all on a full downlink left a wait of 5,683 ms in 100 runs. A stricter test before a backoff is reset changed no run of 12.
+Keeping the backoff after a failed view, and raising it at voters whose timer was half over, gave 11 views instead of 14 in a scenario. On top of the fix it gave 35 runs over 3 s instead of 38, and the same longest wait, so it was not kept.
+
+**Remaining.** A handoff to a faulty carrier that reports a queue waits 2.5 s, so an omitted owner's batches still take about 3 s under overload.

@@ -23,7 +23,8 @@ With a quarter of the speed or more, the longest wait in about 110 runs with two
 **Failed.** Sending the whole least window in one packet left waits of 19 s. A status cannot tell a busy recipient from a queue on the link.
 
 **Fix.** A node measures how late its own ticks are, and takes its peers to be as busy. The send windows subtract eight times that from the delay; four times left waits of over 7 s, against 4.9. With idle processors it is 0, so slow links are unchanged.
-In `saturated_processors_do_not_slow_large_batches_on_idle_links`, 31 of 40 batches lacked a receipt before, and none does now. An idle owner among saturated peers still takes their delay for a queue.
+In `saturated_processors_do_not_slow_large_batches_on_idle_links`, 31 of 40 batches lacked a receipt before, and none does now. By reading, an idle owner among saturated peers would still take their delay for a queue.
+That does not occur: 240 kB/s of its batches waited 0.3 to 4.5 s, against 1.0 to 2.8 s for a saturated owner (`an_idle_owner_among_saturated_peers_gets_its_large_batches_ordered`).
 
 Another model tester saw a stall of 49 s with two voters cut off, after a third had sent extreme values. That was [another fault](former-liar.md).
 A third repeated both on real processes, the first with pauses of 120 ms and a backlog.
