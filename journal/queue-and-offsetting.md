@@ -1,7 +1,7 @@
 # The queue, offsetting and payment versus payment
 
 A transfer without funds was rejected, so three banks that owed each other in a circle all failed, and one leg of a currency trade could settle alone.
-The [rules](../docs/architecture.md#the-queue) had been specified and run against a mock. This file records how the ledger carries them out, and where the specification left room.
+The [rules](../docs/ledger.md#the-queue) had been specified and run against a mock. This file records how the ledger carries them out, and where the specification left room.
 
 ## Decisions
 

@@ -9,7 +9,7 @@ Shorter view timers do not help, because they must cover a correct leader's larg
 
 ## Design
 
-A ping separates a dead leader from a slow one within a round trip, and 2f + 1 reports are needed, so that f + 1 correct voters must agree. [architecture.md](../docs/architecture.md#leaving-a-view) has the limits.
+A ping separates a dead leader from a slow one within a round trip, and 2f + 1 reports are needed, so that f + 1 correct voters must agree. [consensus.md](../docs/consensus.md#leaving-a-view) has the limits.
 
 | Longest wait | Before | After |
 |---|---|---|

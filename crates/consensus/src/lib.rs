@@ -1,5 +1,5 @@
 //! The voting rules: who leads, what a voter may sign, and when votes form a certificate.
-//! It does no I/O. See docs/architecture.md.
+//! It does no I/O. See docs/consensus.md.
 
 mod block_ref;
 mod leader_schedule;

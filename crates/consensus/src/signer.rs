@@ -1,7 +1,7 @@
 //! The only code that signs with a voting key. It keeps the rules even if its caller is wrong,
 //! except that it trusts the caller to execute blocks and to report syncs.
 //!
-//! Rules: docs/architecture.md#consensus and #restart. Tests: tests/signer.rs, and crates/model.
+//! Rules: docs/consensus.md#voting and #restart. Tests: tests/signer.rs, and crates/model.
 
 use std::sync::Arc;
 

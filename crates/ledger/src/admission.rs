@@ -164,7 +164,7 @@ impl Ledger {
         })
     }
 
-    /// Exactly once. Rule: docs/architecture.md#the-ledger. Test: tests/batches.rs.
+    /// Exactly once. Rule: docs/ledger.md#exactly-once. Test: tests/batches.rs.
     pub(crate) fn check_batch<E>(
         &self,
         batch: &SignedBatch,

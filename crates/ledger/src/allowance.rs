@@ -1,6 +1,6 @@
 //! Bounds the bytes that each bank adds to the history.
 //!
-//! Rule: docs/architecture.md#the-ledger. Test: tests/allowances.rs.
+//! Rule: docs/ledger.md#allowances. Test: tests/allowances.rs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{BatchResult, DAY_MS, Error, ErrorCode, Outcome, SignedBatch};

@@ -1,4 +1,4 @@
-//! The execution of a batch's transfers. Rule: docs/architecture.md#the-ledger. Test: tests/batches.rs.
+//! The execution of a batch's transfers. Rule: docs/ledger.md. Test: tests/batches.rs.
 
 use std::sync::Arc;
 

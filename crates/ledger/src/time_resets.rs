@@ -1,6 +1,6 @@
 //! Where the duplicate window lies in a history whose time has been turned back.
 //!
-//! Rule: docs/architecture.md#the-ledger. Test: tests/time_resets.rs.
+//! Rule: docs/ledger.md#ledger-time. Test: tests/time_resets.rs.
 
 use std::ops::Range;
 

@@ -1,6 +1,6 @@
 //! Transfers that wait, and the resolution that ends them.
 //!
-//! Rule: docs/architecture.md#the-queue. Tests: tests/queue/.
+//! Rule: docs/ledger.md#the-queue. Tests: tests/queue/.
 
 mod bank_queue;
 mod offsetting;

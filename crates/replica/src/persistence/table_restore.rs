@@ -3,7 +3,7 @@
 //! The chain is detached until a checkpoint holds the result. So no logged block depends on entries
 //! that a replay could find damaged, or in the gap.
 //!
-//! Rule: docs/architecture.md#the-ledger. Test: crates/sim/tests/scenarios/time_resets.rs.
+//! Rule: docs/ledger.md#ledger-time. Test: crates/sim/tests/scenarios/time_resets.rs.
 
 use std::{collections::BTreeMap, ops::Range};
 

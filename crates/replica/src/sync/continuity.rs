@@ -2,7 +2,7 @@
 //!
 //! A valid certificate does not show that: after a second founding with the same keys, both histories have some.
 //!
-//! Rule: docs/architecture.md#catch-up. Test: crates/sim/tests/scenarios/other_histories.rs.
+//! Rule: docs/consensus.md#catch-up. Test: crates/sim/tests/scenarios/other_histories.rs.
 
 use std::collections::BTreeMap;
 

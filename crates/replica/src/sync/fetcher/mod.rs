@@ -1,6 +1,6 @@
 //! Spreads the download of a range of entries over many peers, and puts the results in order.
 //!
-//! Rule: docs/architecture.md#catch-up. Decision: journal/catch-up-under-load.md.
+//! Rule: docs/consensus.md#catch-up. Decision: journal/catch-up-under-load.md.
 
 mod source;
 #[cfg(test)]

@@ -1,5 +1,5 @@
 //! The path that every start takes before it signs, because a node cannot tell an old disk from a
-//! current one. See docs/architecture.md.
+//! current one. See docs/consensus.md#restart.
 
 mod context;
 mod evidence;

@@ -1,4 +1,4 @@
-//! Decides whether a starting node that is far behind may jump to a certified snapshot. See docs/architecture.md.
+//! Decides whether a starting node that is far behind may jump to a certified snapshot. See docs/consensus.md.
 
 mod duplicate_window;
 mod routing;
