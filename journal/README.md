@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, every option with its numbers, and what failed. Figures are those of their day;
-[docs/](../docs) describes the present product. [bugs/](bugs) has a short file on the cause of each bug.
+[docs/](../docs) describes the present product. [bugs/](bugs) has a short file on the cause of each bug. Every author, tester and reviewer that these files mention is a model.
 
 ## Consensus and membership
 
@@ -22,6 +22,7 @@ Each file records one design decision: the problem, every option with its number
 - [The longest waits, and why some miss their targets](longest-waits.md)
 - [When a commit vote leaves](commit-votes.md)
 - [A replay that outruns the load](catch-up-under-load.md)
+- [The replica as components](replica-components.md)
 
 ## Data path and speed
 
@@ -42,9 +43,9 @@ Each file records one design decision: the problem, every option with its number
 - [Lanes that outlast an epoch](lanes-across-epochs.md)
 - [Owners and carriers that stall or withhold](stalling-owners.md)
 - [Large batches spread along a tree](large-batch-trees.md)
-- [Hubs and trees: one data path for any number of voters](hubs-and-trees.md)
-- [Repairing the trees: swaps, a fallback and a new block](tree-repairs.md)
-- [Lanes with trees: the number of hubs, the block interval, and what leaves lacked](tree-lanes.md)
+- [Hubs and trees, which were built and deleted](hubs-and-trees.md)
+- [Repairing those trees: swaps, a fallback and a new block](tree-repairs.md)
+- [Lanes with those trees: the number of hubs, the block interval, and what leaves lacked](tree-lanes.md)
 - [Measurements](measurements.md)
 
 ## Storage

@@ -33,7 +33,7 @@ A count is the end of the generation that found the strategy.
 | 6 | dabe766 | `--voters 4 --rate 200 --duration 6 --without batch,send-proposal,outgoing,replay,repeat,handover,delay,drop` | two findings of 5 | 3,453: **throttle and pad each forward, 22% commit** (`padding-leader.json`) |
 
 Only the abandoned block and the weak form of the handover attack came from an unrestricted search. The full forms needed runs
-whose actions were narrowed by someone who knew the faults. After run 4, a hand-written strategy showed that the rules can express
+whose actions were narrowed by someone who knew the faults. After run 4, a strategy written without the search showed that the rules can express
 the padding leader, and that neither of its two rules gains much alone. Commit dabe766 then added the mutation that gives a rule's
 messages a second action. So these runs show that the search composes the attacks, and not that it would have found them unaided.
 
@@ -50,7 +50,7 @@ The search also found a panic in the adversary itself, and a leader that keeps i
 | `--voters 9 --rate 300 --mbit 100`, seed 9, on b2816e7, after the changes below | 855 |
 
 One simulated second of 31 voters at peak takes about a second, so findings were only confirmed there, on five sites with 100 Mbit/s.
-`history-requests`, `slow-followers`, `silent-relays` and `read-marker-flood` are findings reduced or varied by hand to isolate a cause.
+`history-requests`, `slow-followers`, `silent-relays` and `read-marker-flood` are findings reduced or varied outside the search to isolate a cause.
 
 | Finding | Cause | Change | Before | After |
 |---|---|---|---|---|

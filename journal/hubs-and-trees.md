@@ -21,7 +21,7 @@ The second path is to be deleted only once trees have beaten it on 151 machines,
 
 This section and the next describe the first version, which only the simulator could select. [Lanes with trees](tree-lanes.md) has what followed, and docs/protocol.md at 766001fb the rules.
 
-| | Rule of the design | State |
+| | Planned rule | State |
 |---|---|---|
 | 1 | The leader signs a table of parents, by site, with at most 7 children and up to two levels | **Partly.** The table is derived from the order of the members, and has one level and at most 256 voters. It follows sites only if members take turns at them, as in the simulator. Members without a vote can unbalance it. Nothing is signed or sent. |
 | 2 | A new leader or epoch inherits it, and a leaf replaces an excluded hub | Yes, as a consequence of that derivation |

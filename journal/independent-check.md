@@ -10,6 +10,8 @@ a model-made review, and no audit. Its only change to the code was `bench --hist
 | [Third](#third-check), by a third model | 3784909 | No wrong answer, no loss and no UETR paid twice by journals. Every heal took under 3 s. Its review found two ways to depose honest leaders, both fixed before the run. |
 | [Fourth](#fourth-check), by a fourth model | 089f1fa | No wrong answer and no loss. 13,990 batches were unanswered when the load ended, and three heals with f voters cut off took over 3 s. |
 | [Fifth](#fifth-check), by a fifth model | 960d4ee | No wrong answer and no loss with lanes, on one machine and without liars. Its review found one weakened workload, which was restored. |
+| [Release 0.4.0](#check-of-release-040) | 0c54459 to a4dc34a | One bug that reordered gateway payments. The 11 histories of two further testers passed after its fix. |
+| [The gateway of 0.5.0](#check-of-the-gateway-of-050) | 766001f | No wrong answer, no loss and no reordering in two runs of a million payments. One wrong answer to `DELETE` outside them, since fixed. |
 
 ## Setup
 
@@ -478,3 +480,24 @@ Its logs show both gateways unable to read the history after a reset, which make
 
 Two more model testers then ran 11 histories, nine at 751e044 and two at a4dc34a, with seed 271828 on both. They covered liars, power loss, resets of time and an upgrade from 0.3.0.
 All passed with no rule relaxed, and each detected all 78 planted violations.
+
+## Check of the gateway of 0.5.0
+
+A model that wrote none of the gateway ran four gateways and four voters as separate processes on one machine, at 766001f. It sent pacs.008 messages, among them repetitions, conflicts, and payments that were unfunded, queued, held or withdrawn.
+It compared every answer with the nodes' verified history, and ran `audit`. **No payment was lost, paid twice, reordered or misreported.** Order was checked for each sender throughout, and between senders within one journal.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Messages; settled | 1,060,028; 1,022,898 | 1,060,009; 1,022,780 |
+| SIGKILL of a gateway | 25 | 23 |
+| Power loss of a gateway: SIGKILL, and a shutdown of its ext4 file system that drops what is not synced | 45 | 38 |
+| Restores; new journals; failovers | 8; 2; 8 | 8; 2; 8 |
+| SIGKILL of one, two or all nodes | 19 | 19 |
+| Pauses of two nodes | 0 | 16 |
+
+Three runs of 130,000 messages with more frequent faults passed too. The checker reported all 13 planted violations, and reported lost and reordered payments once the gateways' syncs were disabled.
+
+Outside those runs the tester found one bug: after a restore, [`DELETE` left a waiting correction in the queue](bugs/delete-misses-waiting-correction.md). 1eec6a9 fixes it.
+The repetition at that commit, on a busier machine, **did not finish**: it reached its time limit after 933,983 messages, without a violation.
+
+**Not exercised:** torn sectors, a node's power loss, partitions, liars, wrong clocks, HSMs, TLS and upgrades. Returns, trades and the content of delivered messages had only single trials.

@@ -1,6 +1,6 @@
 # Measurements
 
-Every result of the first round, the bad ones too. [benchmarks/README.md](../benchmarks/README.md) defines the rows, and
+Every result of the first series of benchmarks, the bad ones too. [benchmarks/README.md](../benchmarks/README.md) defines the rows, and
 [baseline.md](baseline.md) has the baseline. No drill was repeated or loosened.
 
 Hardware: a quiet 32-core machine (a virtual machine on AMD EPYC, 125 GiB, Linux 6.18, ext4 on one virtual disk), a fresh one
