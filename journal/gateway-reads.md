@@ -60,6 +60,8 @@ Later runs had p50 97 ms and p99 250 to 319 ms, against a direct client's 74 and
 These ran on a machine with a load average of 40 to 160, one to three times each. A direct client had 76 / 86 to 132 in them, and p99 was 1.44, 1.35 and 1.11 times its own in the last three pairs. Release 0.4.0 had 385-450 / 544-671.
 The first change looked useless by itself, because the lab's early start hid it; I did not run the lab's change without it. With both, the first payment takes 147 ms, and those from 100 ms on take the usual time.
 
+Three more pairs, with `not_after_ms` and a load average of 120, had p99 121, 169 and 478 ms against 82, 92 and 159: 1.48, 1.84 and 3.0 times. In the last, p50 was 263 ms and each payment wrote a third of the usual bytes, so its commits were slow.
+
 - **Each bank's last batch is now in the state**, which the table above had rejected. It is one map entry for each batch, and one hash of 28 bytes a bank for each block. Its cost at the highest rates is not measured. I first recorded it under earlier rules too, which [split the nodes at an upgrade](bugs/streaks-before-upgrade.md).
 - A gateway that has paid nothing since its start still signs nothing on an old read, so its payments stay withdrawable in an outage.
 - The preference for the own lane [had been limited to high rates](stalling-owners.md), since it raised p99 under a flood. So only chains get it at any rate. That attack was not measured with chains.

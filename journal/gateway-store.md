@@ -69,6 +69,9 @@ Its journal is that of 2cb60cb, and its nodes lack the changes between the two. 
 On a busy machine, 1 million payments at 10,000 a second all settled with p99 499 ms, 4 cores and 519 MiB (RAM disk), and the journal's thread was 71% busy. A run of 600,000 on the disk wrote 5.3 kB for each, and once stalled for 3 s, for a cause that I did not find.
 After it, a restart settled a payment within 0.1 s, and 10,000 open requests took 522 MiB.
 
+A later run of 1.3 million, on 20 cores of a machine with a load average of 120, had 9,857 a second in the median second and 9,592 in the last tenth, so a backlog of up to 6 s. It took 613 MiB, and wrote 6.0 kB for each payment;
+a run of 500,000 wrote 4.8 kB. After it, a restart settled a payment in 0.1 s, and 10,000 open requests took 589 MiB. A run needs 3.7 kB of disk for each payment, of which the four nodes have 2.0 and the journal 1.3.
+
 The journal alone (`time_journal`, one run on the shared machine) kept its rate: in each of the first eight half millions it took 9,688 to 11,475 payments a second, 10,306 in the first and 10,976 in the eighth.
 Its thread went from 73 to 88 us for each, and the peak memory to 848 MiB. It wrote 8.1 to 11.5 kB for each, so **the budget of 8 kB is missed** there. I have not separated the log, its checkpoints and the merges in that figure.
 
