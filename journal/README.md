@@ -43,6 +43,7 @@ Each file records one design decision: the problem, every option with its number
 - [Lanes that outlast an epoch](lanes-across-epochs.md)
 - [Owners and carriers that stall or withhold](stalling-owners.md)
 - [Large batches spread along a tree](large-batch-trees.md)
+- [Trees are deleted, and the relays repaired](relays-option-c.md)
 - [Hubs and trees, which were built and deleted](hubs-and-trees.md)
 - [Repairing those trees: swaps, a fallback and a new block](tree-repairs.md)
 - [Lanes with those trees: the number of hubs, the block interval, and what leaves lacked](tree-lanes.md)

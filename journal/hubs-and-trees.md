@@ -1,6 +1,6 @@
 # Hubs and trees: one data path for any number of voters
 
-Trees lost on 151 machines and were deleted. 766001fb is the last commit with them.
+Trees lost on 151 machines and [were deleted](relays-option-c.md). 766001fb is the last commit with them.
 
 **Problem.** Lanes need a packet between each pair of voters for each block, so above 64 voters a second path sends everything through the leader. That path has several known issues, and branches all over the replica.
 

@@ -29,6 +29,7 @@ use crate::{
         deferred::Deferred,
         monitor::{Monitor, RaisedFlag},
     },
+    overlay::{activity::Activity, survey::SiteSurvey},
     peers::{Peers, health::Health, inbound::InboundFilter},
     persistence::{log::Log, storage::Storage, table_restore::TableRestore},
     queries::{latency::LatencyMeter, reads::Reads, requests::Requests},
@@ -73,6 +74,8 @@ pub struct Replica<S> {
     pub(crate) pacemaker: Pacemaker,
     pub(crate) peers: Peers,
     pub(crate) inbound: InboundFilter,
+    pub(crate) activity: Activity,
+    pub(crate) survey: SiteSurvey,
     pub(crate) outbox: Outbox,
     pub(crate) carrier: Carrier,
     pub(crate) lanes: Lanes,
@@ -124,6 +127,8 @@ impl<S: Store> Replica<S> {
         let lanes = Lanes::new(0, quorums, None, Hash::ZERO);
         let mut replica = Self {
             view: ViewState::new(&epoch, now.monotonic_us),
+            activity: Activity::default(),
+            survey: SiteSurvey::default(),
             outbox: Outbox::new(config.bank),
             carrier: Carrier::default(),
             continuity: Continuity::default(),
@@ -216,6 +221,7 @@ impl<S: Store> Replica<S> {
             if is_connected {
                 replica.catch_up.reset_backoff(bank);
                 replica.entry_transfer.forget_source(bank);
+                replica.survey.record_connection(bank, now.monotonic_us);
                 replica.send_ping(bank);
                 replica.request_recovery_answers(&[bank]);
                 replica.send_health_report(vec![bank]);
@@ -304,7 +310,7 @@ impl<S: Store> Replica<S> {
                 }
                 return self.relay_certificate(sender, certificate, Vec::new());
             }
-            Message::Aggregate(aggregate) => self.handle_aggregate(sender, aggregate)?,
+            Message::Aggregate(aggregate) => return self.handle_aggregate(sender, aggregate),
             Message::TimeoutCertificate(timeouts) => self.handle_timeout_certificate(sender, timeouts)?,
             Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
             Message::Complaint { .. }

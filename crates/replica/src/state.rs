@@ -16,7 +16,10 @@ use crate::{
         chain::Chain, commit_queue::CommitQueue, held_proposals::HeldProposals, proposer::Proposer,
         vote_window::VoteWindow,
     },
-    overlay::{aggregation::Aggregation, publishing::Publishing, relay::Relaying},
+    overlay::{
+        collector::Collector, deliveries::Deliveries, groups::Groups, publishing::Publishing,
+        return_paths::ReturnPaths,
+    },
     peers::pending_keys::PendingKeys,
     view_change::timeouts::Timeouts,
 };
@@ -180,8 +183,12 @@ pub(crate) struct ViewState {
     pub follows_timely_view: bool,
     pub commit_queue: CommitQueue,
     pub publishing: Publishing,
-    pub relaying: Relaying,
-    pub aggregation: Aggregation,
+    pub deliveries: Deliveries,
+    pub groups: Groups,
+    pub collector: Collector,
+    pub return_paths: ReturnPaths,
+    /// When the highest certificate last rose.
+    pub certified_us: u64,
 }
 
 impl ViewState {
@@ -199,8 +206,11 @@ impl ViewState {
             follows_timely_view: false,
             commit_queue: CommitQueue::default(),
             publishing: Publishing::default(),
-            relaying: Relaying::default(),
-            aggregation: Aggregation::default(),
+            deliveries: Deliveries::default(),
+            groups: Groups::default(),
+            collector: Collector::default(),
+            return_paths: ReturnPaths::default(),
+            certified_us: 0,
         }
     }
 

@@ -167,7 +167,14 @@ fn a_padding_leader_is_replaced_without_lanes() {
         duration_s: 6,
         ..build_wide_area_options(20, 40)
     };
-    let (report, _) = run_kept_strategy(PADDING_LEADER, 4, &options);
+    // Overlapping blocks would keep the padding from delaying any batch.
+    let mut config = options.build_config();
+    config.settings.window = Some(1);
+    let mut cluster = options.build_cluster_from(config);
+    cluster.start_and_warm_up().unwrap();
+    let path = Path::new(STRATEGY_DIRECTORY).join(format!("{PADDING_LEADER}.json"));
+    cluster.set_strategy(&read_strategy(&path, 4)).unwrap();
+    let report = cluster.run_load(&options, |_, _| Ok(())).unwrap();
     assert_eq!(report.view_change_count, 3, "{report}");
 }
 

@@ -50,7 +50,7 @@ pub struct Placement {
     /// chosen its members for the current order, which is the worst case.
     #[serde(default)]
     pub rotation_offset: u16,
-    /// `first_offset` and `stride` count from the leader on in the order of the members, whose first are the preferred relays.
+    /// `first_offset` and `stride` count from the leader on in the order of the members, so that they fill the same groups of relays.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_by_member: bool,
 }
@@ -103,7 +103,7 @@ pub enum Condition {
     Following,
     FaultyLeader,
     HonestLeader,
-    /// The member collects the votes of others as a relay.
+    /// The member has got its last block as a relay.
     Relaying,
 }
 

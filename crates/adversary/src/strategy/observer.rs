@@ -39,7 +39,7 @@ pub struct Observer {
     pub own_status: Option<Status>,
     /// By owner. `None` if no rule needs batches, because decoding them takes time.
     lane_readers: Option<BTreeMap<(BankId, SizeClass), LaneReader>>,
-    /// The replica has sent an aggregate, and no single vote since.
+    /// The last block has come with a request to pass it on.
     is_relaying: bool,
     pub old_batches: Vec<SignedBatch>,
     pub recent_batches: VecDeque<SignedBatch>,
@@ -117,8 +117,12 @@ impl Observer {
             Message::Cut(cut) if self.recent_cuts.back().is_none_or(|last| !Arc::ptr_eq(last, cut)) => {
                 push_bounded(&mut self.recent_cuts, Arc::clone(cut))
             }
-            Message::Aggregate(_) if sender == self.bank => self.is_relaying = true,
-            Message::Vote(_) if sender == self.bank => self.is_relaying = false,
+            Message::Relay(_) if sender != self.bank && find_proposal(message).is_some() => {
+                self.is_relaying = true
+            }
+            Message::Proposal(_) | Message::StagedProposal(_) if sender != self.bank => {
+                self.is_relaying = false
+            }
             Message::Status(status) if sender == self.bank => self.own_status = Some(**status),
             Message::LaneData(data) if sender != self.bank => {
                 if let Some(readers) = &mut self.lane_readers {

@@ -248,7 +248,11 @@ impl Synthesizer {
             }
             Template::Relay => {
                 let message = Relayed::Proposal(observer.newest_proposal.clone()?);
-                Message::Relay(Box::new(Relay { message, recipients: observer.honest_voters.clone() }))
+                Message::Relay(Box::new(Relay {
+                    message,
+                    recipients: observer.honest_voters.clone(),
+                    peers: observer.honest_voters.clone(),
+                }))
             }
             Template::Replay(kind) => {
                 observer.newest_messages.values().find(|message| kind.matches_message(message))?.clone()

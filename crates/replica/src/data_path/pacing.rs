@@ -24,6 +24,8 @@ pub(crate) const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
 pub(crate) const INTERVAL_PER_VOTER_US: u64 = 150;
 /// A commit vote then shares the packet of a later prepare vote.
 const BLOCKS_PER_PREPARE_TIME: u64 = 3;
+/// Without lanes, two blocks overlap while the prepare time is at most half this many times the distance.
+const OVERLAP_DISTANCE_FACTOR: u64 = 8;
 /// While most links have this queue, blocks get rarer until each voter's votes and status are a small part of one.
 const TARGET_LINK_QUEUE_US: u64 = 6_000;
 const EFFICIENT_BYTES_PER_VOTER: u64 = 1_800;
@@ -168,6 +170,14 @@ impl Pacing {
         }
     }
 
+    /// Returns the blocks in each prepare time without lanes, if they overlap. Overlap hides distance, and only adds
+    /// work where processors or links explain that time. See journal/relays-option-c.md.
+    fn count_overlapping_blocks(&self, timing: &Timing) -> Option<u64> {
+        let count = OVERLAP_DISTANCE_FACTOR * timing.round_trip_us / self.smoothed_prepare_us.max(1);
+        (!self.has_lanes && timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US && count > 1)
+            .then_some(count.min(BLOCKS_PER_PREPARE_TIME))
+    }
+
     /// Returns the least time between two blocks.
     pub fn choose_interval_us(&self, settings: &Settings, timing: &Timing) -> u64 {
         let mut interval_us = INTERVAL_PER_VOTER_US * self.get_voter_count();
@@ -176,6 +186,9 @@ impl Pacing {
             let max_us = timing.inbound_queue_us.max(timing.round_trip_us / 2);
             let prepare_us = self.smoothed_prepare_us.max(timing.round_trip_us);
             interval_us = interval_us.max(max_us.min(prepare_us / BLOCKS_PER_PREPARE_TIME));
+        } else if let Some(block_count) = self.count_overlapping_blocks(timing) {
+            // The interval thus grows with any queue that more blocks cause.
+            interval_us = interval_us.max(self.smoothed_prepare_us.max(timing.round_trip_us) / block_count);
         }
         let is_stretched = self.block_rate.get_size() < MAX_BLOCK_RATE;
         let stretched_us = u64::from(is_stretched) * 100_000_000 / self.block_rate.get_size();
@@ -187,7 +200,11 @@ impl Pacing {
         let depth = match self.has_lanes {
             true if timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US => WIDE_AREA_DEPTH,
             true if self.last_block_bytes >= LARGE_BLOCK_BYTES => LARGE_BLOCK_DEPTH,
-            _ => 1 + self.get_voter_count() / VOTERS_PER_OVERLAPPING_BLOCK,
+            _ => {
+                (self.get_voter_count() / VOTERS_PER_OVERLAPPING_BLOCK)
+                    .max(self.count_overlapping_blocks(timing).unwrap_or(0))
+                    + 1
+            }
         };
         settings.window.unwrap_or(depth).max(1)
     }

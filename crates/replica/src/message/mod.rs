@@ -104,6 +104,8 @@ impl Relayed {
 pub struct Relay {
     pub message: Relayed,
     pub recipients: Vec<BankId>,
+    /// All relays of a block, if each is to send the others its aggregates and to build the certificates itself.
+    pub peers: Vec<BankId>,
 }
 
 /// A `Statement` without the chain id, which the connection has established. Votes are most of the
@@ -147,7 +149,7 @@ impl Vote {
     }
 }
 
-/// The votes that a relay has collected for the leader.
+/// The votes that a relay has collected, for the leader and the other relays.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Aggregate {
     pub statement: Statement,

@@ -82,8 +82,9 @@ impl<S: Store> Replica<S> {
         let mut selection = BlockInput { time_ms: self.now.unix_ms, ..BlockInput::default() };
         let Some(ledger) = self.chain.find_ledger(parent_key) else { return Ok(selection) };
         let (is_halted, timing) = (ledger.is_halted(), self.get_timing());
-        // Relays drop a justification, so with relays a view's first block goes to everyone and must be small.
-        let is_sent_directly = self.view.proposer.is_first_block() && self.uses_relays();
+        // Relays drop a justification, so a first block with one goes to everyone and must be small.
+        let is_sent_directly =
+            self.view.proposer.is_first_block() && self.view.number > 0 && self.uses_relays();
         if ledger.is_closing()
             || is_sent_directly
             || !self.chain.has_capacity_for_work(parent_key, self.view.number)
@@ -103,7 +104,11 @@ impl<S: Store> Replica<S> {
                     as usize
             }
         };
-        for work in self.inline_work.take_proposable(budget_bytes / 2, is_halted, timing.now_us) {
+        // A motion may close the epoch, so it waits until the origins have had a round trip to hand off again.
+        let is_epoch_new = self.uses_relays() && self.view.number == 0 && self.epoch.highest.is_none();
+        let inline_work = (!is_epoch_new)
+            .then(|| self.inline_work.take_proposable(budget_bytes / 2, is_halted, timing.now_us));
+        for work in inline_work.into_iter().flatten() {
             match work {
                 Work::ReadMarker(marker) => selection.inline.read_markers.push(marker),
                 Work::Item(item) => selection.inline.items.push(item),
@@ -270,7 +275,7 @@ impl<S: Store> Replica<S> {
             let proposal =
                 Proposal { payload: inline, justification: proposal.justification.clone(), ..**proposal };
             self.send_to_voters(Message::Cut(Arc::new(Cut { proposal, ranges, credit_bytes })));
-        } else if self.view.proposer.is_first_block() {
+        } else if self.view.proposer.is_first_block() && self.view.number > 0 {
             self.send_message(self.epoch.collect_other_members(), Message::Proposal(Arc::clone(proposal)));
         } else {
             let hashes = self.staging.record_proposal(proposal, self.now.monotonic_us);

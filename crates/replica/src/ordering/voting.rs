@@ -75,9 +75,7 @@ impl<S: Store> Replica<S> {
             if statement.kind == StatementKind::Prepare {
                 self.view.unpublished_vote = Some(vote);
             }
-            let recipients = self.take_return_path(vote).unwrap_or_else(|| vec![self.view.leader]);
-            self.send_message(recipients, message);
-            return Ok(());
+            return self.return_vote(vote);
         }
         let (mut voters, now_us) = (self.epoch.other_voters.clone(), self.now.monotonic_us);
         // The votes of a fast quorum can fill a slow downlink, and leave none of it for catch-up.
@@ -171,11 +169,7 @@ impl<S: Store> Replica<S> {
                 Err(senders) => self.reject_votes(senders),
             }
         };
-        if self.uses_relays() && self.epoch.find_leader(proposal.header.view) == self.config.bank {
-            self.publish_certificate(&certificate);
-        } else {
-            self.flush_collection(proposal.header.get_rank(), kind);
-        }
+        self.flush_collection(proposal.header.get_rank(), kind);
         self.adopt_certificate(certificate)
     }
 
@@ -210,6 +204,9 @@ impl<S: Store> Replica<S> {
 
     /// Adopts a new certificate on a held block.
     pub(crate) fn adopt_certificate(&mut self, certificate: Verified<Certificate>) -> Fallible {
+        if self.uses_relays() {
+            self.distribute_certificate(&certificate);
+        }
         if certificate.kind == StatementKind::Commit {
             return self.commit_block(certificate);
         }
@@ -231,7 +228,7 @@ impl<S: Store> Replica<S> {
             self.count_event("prepare_certificates");
             self.adjust_credit();
         }
-        self.view.relaying.certified_us = self.now.monotonic_us;
+        self.view.certified_us = self.now.monotonic_us;
         self.record_prepare_certificate(certificate.header.view);
         self.raise_highest(&certificate)?;
         if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {

@@ -118,6 +118,7 @@ impl<S: Store> Replica<S> {
                 epoch.pending_keys.review_keys(&epoch.members, closing, epoch.own_bank, &self.peers, now_us);
             self.outputs.extend(records.map(|records| Output::Members(Arc::new(records))));
             banks.into_iter().for_each(|bank| self.send_ping(bank));
+            self.survey_sites();
         }
         self.peers.next_ping_us
     }

@@ -11,7 +11,7 @@ use super::{
     handover::Grant,
     pacemaker::{PendingVote, RequestContext, ViewAction},
     silence::SilenceAction,
-    timeouts::find_collector,
+    timeouts::find_collectors,
 };
 use crate::{
     Fallible, Message, Progress, Replica, Store, Timeout,
@@ -338,10 +338,10 @@ impl<S: Store> Replica<S> {
 
 /// Timeouts and their certificates.
 impl<S: Store> Replica<S> {
-    fn find_timeout_collector(&self, view: u64) -> BankId {
+    fn find_timeout_collectors(&self, view: u64) -> [BankId; 2] {
         let Self { epoch, peers, inline_work, now, .. } = self;
         let leaders = KnownLeaders { epoch, peers, inline_work, now_us: now.monotonic_us };
-        find_collector(&self.build_view_context(), &leaders, view, epoch.membership.get_voter_count())
+        find_collectors(&self.build_view_context(), &leaders, view, epoch.membership.get_voter_count())
     }
 
     fn send_timeout(&mut self) {
@@ -350,9 +350,10 @@ impl<S: Store> Replica<S> {
             return;
         };
         let context = self.build_view_context();
-        let collector =
-            self.epoch.timeouts.needs_collector(&context).then(|| self.find_timeout_collector(context.view));
-        let recipients = self.epoch.timeouts.select_recipients(&context, collector, &self.epoch.other_voters);
+        let collectors =
+            self.epoch.timeouts.needs_collector(&context).then(|| self.find_timeout_collectors(context.view));
+        let recipients =
+            self.epoch.timeouts.select_recipients(&context, collectors, &self.epoch.other_voters);
         // A voter of another block answers this vote, which exposes a leader that split the voters.
         if let Some(vote) = self.view.unpublished_vote.take()
             && vote.statement.get_rank() > self.chain.root.get_rank()
@@ -387,7 +388,7 @@ impl<S: Store> Replica<S> {
                     && !self.is_view_abandoned();
                 if self.uses_relays()
                     && !will_propose
-                    && self.find_timeout_collector(certificate.view) == self.config.bank
+                    && self.find_timeout_collectors(certificate.view).contains(&self.config.bank)
                 {
                     self.send_to_voters(Message::TimeoutCertificate(certificate.to_arc()));
                     self.count_event("sent_view_openers");

@@ -1,6 +1,6 @@
 //! Sends and collects the timeouts that open the next view.
 //!
-//! With relays they go to one collector first, and to every voter only if the view outlasts that.
+//! With relays they go to two collectors first, and to every voter only if the view outlasts that.
 
 use meridel_consensus::{Signer, TimeoutTally};
 use meridel_types::{BankId, Membership, Rank, TimeoutCertificate, Verified, VoterIndex};
@@ -16,13 +16,20 @@ pub(crate) struct Timeouts {
     next_send_us: Option<u64>,
 }
 
-/// Returns the first of the `voter_count` leaders after `view` that this node does not suspect.
-pub(super) fn find_collector(
+/// Returns the collectors of the timeouts of `view`: the next leader, and one that f faulty leaders in a row do not
+/// include. Without the second, a frozen or faulty next leader would cost two view timeouts instead of one.
+pub(super) fn find_collectors(
     context: &ViewContext,
     leaders: &impl Leaders,
     view: u64,
     voter_count: usize,
-) -> BankId {
+) -> [BankId; 2] {
+    [view, view + u64::from(context.fault_bound)]
+        .map(|view| find_collector(context, leaders, view, voter_count))
+}
+
+/// Returns the first of the `voter_count` leaders after `view` that this node does not suspect.
+fn find_collector(context: &ViewContext, leaders: &impl Leaders, view: u64, voter_count: usize) -> BankId {
     let mut next_leaders = (view + 1..=view + voter_count as u64).map(|view| leaders.find_leader(view));
     next_leaders
         .find(|leader| !leaders.is_suspected(*leader, context.base_timeout_us))
@@ -47,7 +54,7 @@ impl Timeouts {
         signer.sign_timeout().ok().map(|(statement, signature)| Timeout { statement, signature })
     }
 
-    /// Returns true if this node's next timeout goes only to a collector.
+    /// Returns true if this node's next timeout goes only to the collectors.
     pub(super) fn needs_collector(&self, context: &ViewContext) -> bool {
         context.uses_relays && self.next_send_us.is_none()
     }
@@ -56,16 +63,16 @@ impl Timeouts {
     pub(super) fn select_recipients(
         &mut self,
         context: &ViewContext,
-        collector: Option<BankId>,
+        collectors: Option<[BankId; 2]>,
         other_voters: &[BankId],
     ) -> Vec<BankId> {
         let delay_us =
-            if collector.is_some() { context.base_timeout_us } else { 2 * context.resend_interval_us };
+            if collectors.is_some() { context.base_timeout_us } else { 2 * context.resend_interval_us };
         self.next_send_us = Some(context.now_us + delay_us);
         other_voters
             .iter()
             .copied()
-            .filter(|bank| collector.is_none_or(|collector| *bank == collector))
+            .filter(|bank| collectors.is_none_or(|collectors| collectors.contains(bank)))
             .collect()
     }
 
@@ -109,21 +116,22 @@ mod tests {
     };
 
     #[test]
-    fn the_collector_is_the_next_unsuspected_leader() {
-        let cases: [(&[usize], usize); 3] = [(&[], 2), (&[2, 3, 5], 4), (&[0, 1, 2, 3, 4, 5, 6], 6)];
+    fn the_collectors_are_the_first_unsuspected_leaders_now_and_f_views_later() {
+        let cases: [(&[usize], [usize; 2]); 3] =
+            [(&[], [2, 4]), (&[2, 4, 5], [3, 6]), (&[0, 1, 2, 3, 4, 5, 6], [6, 6])];
         for (suspects, expected) in cases {
-            let collector =
-                find_collector(&build_context(1, 0), &Suspects(suspects.to_vec()), 1, VOTER_COUNT);
-            assert_eq!(collector, get_bank(expected), "{suspects:?}");
+            let collectors =
+                find_collectors(&build_context(1, 0), &Suspects(suspects.to_vec()), 1, VOTER_COUNT);
+            assert_eq!(collectors, expected.map(get_bank), "{suspects:?}");
         }
     }
 
     #[test]
-    fn a_durable_timeout_goes_to_the_collector_and_then_to_every_voter() {
+    fn a_durable_timeout_goes_to_the_collectors_and_then_to_every_voter() {
         // With or without relays: each time, and the number of recipients then.
         for (uses_relays, steps) in [
             (false, [(0, Some(3)), (199_999, None), (200_000, Some(3))]),
-            (true, [(0, Some(1)), (BASE_TIMEOUT_US - 1, None), (BASE_TIMEOUT_US, Some(3))]),
+            (true, [(0, Some(2)), (BASE_TIMEOUT_US - 1, None), (BASE_TIMEOUT_US, Some(3))]),
         ] {
             let (mut epoch, mut timeouts) = (Fixture::new(4, 1).epoch, Timeouts::default());
             epoch.signer.set_fence();
@@ -132,7 +140,7 @@ mod tests {
             epoch.signer.confirm_durable(epoch.signer.get_state());
             for (now_us, expected_count) in steps {
                 let context = ViewContext { uses_relays, ..build_context(0, now_us) };
-                let collector = timeouts.needs_collector(&context).then(|| get_bank(2));
+                let collector = timeouts.needs_collector(&context).then(|| [2, 3].map(get_bank));
                 let recipient_count = timeouts
                     .sign_due_timeout(&epoch.signer, now_us)
                     .map(|_| timeouts.select_recipients(&context, collector, &epoch.other_voters).len());

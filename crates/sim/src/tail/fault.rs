@@ -26,7 +26,7 @@ pub enum TailFault {
     KillLeader,
     /// f random followers freeze, and their connections stay open.
     FreezeRandom,
-    /// The first f followers freeze. Without lanes they are the preferred relays.
+    /// The first f followers freeze. Without lanes they include the first relays.
     FreezeFirst,
     /// The first f followers crash.
     KillFirst,

@@ -156,12 +156,9 @@ fn sixty_five_voters_on_10_mbit_s_carry_their_load_again_after_a_pause_of_the_le
 #[test]
 #[should_panic(expected = "for its receipt on 10 Mbit/s")]
 fn known_issue_batches_below_the_staging_limit_wait_long_on_slow_links() {
-    (0..4).for_each(check_batches_of_55_kb);
-}
-
-fn check_batches_of_55_kb(seed: u64) {
     let options = LoadOptions {
-        seed,
+        seed: 1,
+        duration_s: 30,
         vote_routing: Some(VoteRouting::Relays),
         link_mbit_s: Some(10),
         batches_per_s: 2,

@@ -155,8 +155,11 @@ fn a_leader_cannot_have_correct_voters_throttled_for_the_copies_that_it_orders()
         let proposal = pad_proposal(next.clone(), VALID_MARKER_COUNT, LEADER, cluster.chain_id);
         for &recipient in &followers {
             let recipients = followers.iter().filter(|&&node| node != recipient).map(|&node| get_bank(node));
-            let relay =
-                Relay { message: Relayed::Proposal(Arc::clone(&proposal)), recipients: recipients.collect() };
+            let relay = Relay {
+                message: Relayed::Proposal(Arc::clone(&proposal)),
+                recipients: recipients.collect(),
+                peers: Vec::new(),
+            };
             cluster.inject_message(Envelope {
                 sender: LEADER,
                 recipient,

@@ -26,7 +26,7 @@ fn start_relayed_cluster() -> Result<Cluster, Violation> {
 #[test]
 fn consecutive_epoch_changes_do_not_starve_batches() -> TestResult {
     let mut cluster = start_relayed_cluster()?;
-    let mut motion_count = 0;
+    let (mut motion_count, mut open_counts) = (0, Vec::new());
     for index in 0..BATCH_COUNT {
         if cluster.get_epoch() == motion_count {
             let addresses = cluster.build_member(0).addresses;
@@ -35,10 +35,14 @@ fn consecutive_epoch_changes_do_not_starve_batches() -> TestResult {
         }
         cluster.submit_load_batch(index % VOTER_COUNT, 10);
         cluster.run_for(MILLISECOND_US)?;
+        if index >= BATCH_COUNT - 1_000 && index % 10 == 9 {
+            open_counts.push(index + 1 - cluster.list_batch_ids().len());
+        }
     }
     assert!(motion_count >= 10, "only {motion_count} epochs");
-    let committed_count = cluster.list_batch_ids().len();
-    assert!(committed_count >= BATCH_COUNT - 150, "{committed_count} of {BATCH_COUNT} batches committed");
+    // The backlog doubles and halves within each epoch, so one sample would depend on its phase.
+    let mean_count = open_counts.iter().sum::<usize>() / open_counts.len();
+    assert!(mean_count <= 150, "a mean of {mean_count} batches are open in the last second: {open_counts:?}");
     Ok(())
 }
 

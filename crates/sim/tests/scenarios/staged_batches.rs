@@ -400,7 +400,7 @@ fn staged_batches_on_slow_links_leave_room_for_blocks() -> TestResult {
 #[test]
 #[should_panic(expected = "small batches are refused")]
 fn known_issue_a_voter_that_still_downloads_staged_batches_refuses_its_clients() {
-    for seed in [1, 4, 7, 13, 14, 15, 17, 18, 22] {
+    for seed in [2, 5, 8, 9, 11, 12, 14, 19] {
         check_staged_batches_on_slow_links(7, 2, 4, seed).unwrap();
         check_staged_batches_on_slow_links(13, 10, 6, seed).unwrap();
     }

@@ -89,7 +89,8 @@ fn blocks_overlap_on_a_wide_area_or_if_they_are_large() {
         (true, 30_000, 0, None, 12),
         (true, 1_000, 0, None, 1),
         (true, 1_000, 1 << 20, None, 3),
-        (false, 30_000, 0, None, 1),
+        (false, 30_000, 0, None, 4),
+        (false, 1_000, 0, None, 1),
         (true, 30_000, 0, Some(0), 1),
     ] {
         let mut pacing = Pacing::new(QUORUMS, has_lanes);
@@ -101,5 +102,19 @@ fn blocks_overlap_on_a_wide_area_or_if_they_are_large() {
             expected,
             "{has_lanes} {round_trip_us} {block_bytes}"
         );
+    }
+}
+
+#[test]
+fn without_lanes_blocks_overlap_only_as_far_as_distance_explains_the_prepare_time() {
+    // The prepare time at a round trip of 30 ms, the expected depth, and the expected interval in ms.
+    for (prepare_us, expected) in [(1_000, (4, 10)), (61_000, (4, 20)), (101_000, (3, 50)), (130_000, (1, 0))]
+    {
+        let (mut pacing, settings, timing) =
+            (Pacing::new(QUORUMS, false), Settings::default(), build_timing(0));
+        adjust_repeatedly(&mut pacing, prepare_us, 0);
+        let pace =
+            (pacing.choose_depth(&settings, &timing), pacing.choose_interval_us(&settings, &timing) / 1000);
+        assert_eq!(pace, expected, "{prepare_us}");
     }
 }

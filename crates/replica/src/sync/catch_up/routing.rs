@@ -35,7 +35,7 @@ impl<S: Store> Replica<S> {
             is_recovering: self.is_recovering(),
             has_timed_out: self.epoch.signer.has_timed_out(),
             is_pulling: self.pulls.is_pulling(own.highest_rank.height + 1),
-            certified_us: self.view.relaying.certified_us,
+            certified_us: self.view.certified_us,
             base_timeout_us: self.compute_base_timeout_us(),
             view_timeout_us: self.compute_view_timeout_us(),
         };
