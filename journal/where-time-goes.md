@@ -313,6 +313,11 @@ Both targets now triple at high rates: [the simulated gain and cost](windows-fol
 What does the release take at peak on five sites, beside 0.4.0, the baseline and Jolteon: with 4, 13 and 31 voters, on 100 Mbit/s, and with 5,000 members? On one machine the shared disk decides p99, and packets cost nothing.
 31 machines of 2 cores answer that. The rates above peak then need 31 of 8 cores, with every program on the same ones: where does each end, and what do a paused site, a paused voter and twice the capacity cost with the new targets?
 
+## Question 15
+
+The relays have been [repaired](relays-option-c.md) in place of the trees. In the simulator they halve p99 under churn at 151 voters, but it had promised that for the trees too, and 151 real nodes need about 100 cores.
+Do they beat 0.4.0 on 151 machines of 2 cores, under churn and with f frozen voters? Only if so: do 1,000 voters answer everything through a killed leader and an exclusion? The fewest machines that give each a core are 250 of 4 cores.
+
 ## What stands in the way
 
 The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 2 times that, and p99 2.8 to 5.6 times in short runs and 27 times in the one of a minute.
