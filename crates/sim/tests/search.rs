@@ -401,3 +401,20 @@ fn known_issue_flooding_leaders_delay_one_bank_for_seconds() {
     assert!(slow_count <= 1, "most runs have a wait of 2 s: {waits_us:?} us");
     assert!(waits_us.iter().all(|us| *us < SECOND_US / 2), "the flood delays a batch: {waits_us:?} us");
 }
+
+/// See journal/longest-waits.md.
+#[test]
+#[should_panic(expected = "the handoffs raise p99")]
+fn known_issue_a_flood_of_valid_handoffs_fills_the_links_of_correct_carriers() {
+    let strategy = Strategy::read(&Path::new(STRATEGY_DIRECTORY).join("handoff-flood.json")).unwrap();
+    let options = LoadOptions {
+        voter_count: 13,
+        link_mbit_s: Some(30),
+        batches_per_s: 600,
+        duration_s: 3,
+        drain_s: 3,
+        ..LoadOptions::default()
+    };
+    let (impact, _) = Evaluator::new(options).unwrap().run_strategy(&strategy).unwrap();
+    assert!(impact.is_tolerated(), "the handoffs raise p99: {impact}");
+}

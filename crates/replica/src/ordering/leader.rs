@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meridel_consensus::VerifiedJustification;
-use meridel_ledger::Unorderable;
+use meridel_ledger::{BatchIndex, Unorderable};
 use meridel_types::{Header, Item, Payload};
 
 use crate::{
@@ -164,9 +164,15 @@ impl<S: Store> Replica<S> {
             self.cutter.select_ranges(&self.lanes, unprepared, &parent_key.1, &limits, &timing);
         let cut_bytes: u64 = selection.contents.iter().map(|content| content.range.length).sum();
         self.view.proposer.record_cut(cut_bytes >= limits.block_bytes, timing.now_us);
-        let keys =
-            selection.contents.iter().flat_map(|content| &content.batches).map(|batch| batch.get_id_key());
-        let successors = self.lanes.collect_successors(keys, &parent_key.1, MAX_BLOCK_BYTES / 8);
+        let index = self.chain.build_index(parent_key, self.storage.get_table());
+        // The block's execution reports a failed read.
+        let is_ordered = |key: &_| !matches!(index.find_batch_record(key), Ok(None));
+        let successors = self.lanes.collect_successors(
+            &selection.contents,
+            is_ordered,
+            &parent_key.1,
+            MAX_BLOCK_BYTES / 8,
+        );
         selection.contents.extend(successors);
         Ok(selection)
     }

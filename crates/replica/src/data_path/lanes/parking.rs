@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use meridel_types::BatchKey;
+use meridel_types::{BatchKey, SignedBatch};
 
 use super::lane::Record;
 use crate::LaneId;
@@ -54,8 +54,21 @@ impl Parking {
         }
     }
 
-    /// Returns the records that follow `keys` directly or through each other, up to about `max_bytes`.
-    pub fn collect_successors(&self, mut keys: Vec<BatchKey>, max_bytes: usize) -> Vec<(LaneId, &Record)> {
+    /// Returns the records that follow `batches` directly or through each other, up to about `max_bytes`.
+    /// A batch whose predecessor is neither among all those nor `is_ordered` is skipped, as its successors would be.
+    pub fn collect_successors<'a>(
+        &self,
+        batches: impl Iterator<Item = &'a SignedBatch>,
+        is_ordered: impl Fn(&BatchKey) -> bool,
+        max_bytes: usize,
+    ) -> Vec<(LaneId, &Record)> {
+        let (mut keys, mut blocked_keys) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for batch in batches {
+            match batch.get_predecessor_key().filter(|key| !is_ordered(key)) {
+                Some(predecessor) => blocked_keys.entry(predecessor).or_default().push(batch.get_id_key()),
+                None => keys.push(batch.get_id_key()),
+            }
+        }
         let (mut successors, mut visited, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
         let first_position = (LaneId { owner: 0, class: crate::SizeClass::Small }, 0);
         while let Some(key) = keys.pop() {
@@ -63,6 +76,7 @@ impl Parking {
             if !visited.insert(key) {
                 continue;
             }
+            keys.extend(blocked_keys.remove(&key).into_iter().flatten());
             let waiting =
                 self.by_predecessor.range((key, first_position)..).take_while(|(other, _)| *other == key);
             for &(_, position) in waiting {

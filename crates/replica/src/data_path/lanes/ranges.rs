@@ -70,10 +70,11 @@ impl Lanes {
         })
     }
 
-    /// Returns the parked batches that can follow those with the id `keys`.
+    /// Returns the parked batches that can follow those of `contents`, on a branch with the ids that are `is_ordered`.
     pub fn collect_successors(
         &self,
-        keys: impl Iterator<Item = BatchKey>,
+        contents: &[RangeContent],
+        is_ordered: impl Fn(&BatchKey) -> bool,
         salt: &Hash,
         max_bytes: usize,
     ) -> Vec<RangeContent> {
@@ -86,7 +87,7 @@ impl Lanes {
             RangeContent { range, batches: vec![record.batch.clone()], is_held: true }
         };
         self.parking
-            .collect_successors(keys.collect(), max_bytes)
+            .collect_successors(contents.iter().flat_map(|content| &content.batches), is_ordered, max_bytes)
             .into_iter()
             .take(MAX_SUCCESSOR_COUNT)
             .map(build_content)

@@ -475,8 +475,14 @@ fn a_block_takes_ranges_in_turns_and_skips_only_what_the_ledger_refuses() {
 
 #[test]
 fn skipped_successors_can_be_named_again_until_they_expire() {
-    // The predecessor of a later block, the time, and the expected successors.
-    for (predecessor, now_us, expected) in [("a", 1, "bc"), ("x", 1, ""), ("a", 2_000_000, "")] {
+    // The batches of a later block with their predecessors, of which "o" is ordered; the time; the expected successors.
+    for (links, now_us, expected) in [
+        (&[("a", "o")][..], 1, "bc"),
+        (&[("x", "o")], 1, ""),
+        (&[("a", "o")], 2_000_000, ""),
+        (&[("a", "x")], 1, ""),
+        (&[("a", "x"), ("x", "o")], 1, "bc"),
+    ] {
         let mut lanes = build_receiver(LEADER, &[build_successor("c", "b"), build_successor("b", "a")]);
         let content = lanes.find_range(&build_range(&lanes, 0..2), &SALT).unwrap();
         let skips = assemble_ranges(&[], &[&content.batches]).skips;
@@ -484,8 +490,10 @@ fn skipped_successors_can_be_named_again_until_they_expire() {
         lanes.record_committed(&[content.range]);
         lanes.update_window(0, &build_timing(now_us));
         assert_eq!(join_held_ids(&lanes), "");
-        let keys = [build_batch(0, predecessor, 1).get_id_key()];
-        let successors = lanes.collect_successors(keys.into_iter(), &SALT, 1 << 20);
+        let batches = links.iter().map(|(id, predecessor)| build_successor(id, predecessor)).collect();
+        let is_ordered = |key: &_| *key == build_batch(0, "o", 1).get_id_key();
+        let successors =
+            lanes.collect_successors(&[RangeContent { batches, ..content }], is_ordered, &SALT, 1 << 20);
         let found = successors.iter().map(|content| lanes.find_range(&content.range, &SALT).unwrap());
         assert_eq!(join_cut_ids(&Vec::from_iter(found)), expected);
     }
