@@ -65,7 +65,7 @@ impl<S: Store> Replica<S> {
         };
         let recipients = filter_banks(&relay.recipients);
         let peers = filter_banks(&relay.peers[..relay.peers.len().min(2 * relay_count)]);
-        if is_from_leader {
+        if sender == self.view.leader {
             self.answer_late_leader(sender, &relay.message);
         }
         if let Relayed::Certificate(certificate) = &relay.message {
@@ -141,8 +141,10 @@ impl<S: Store> Replica<S> {
             if self.epoch.is_new_certificate(&self.chain, certificate.kind, header.get_rank()) {
                 return self.relay_certificate(sender, certificate, recipients);
             }
-            // This node has built or received such a certificate already, and passes on its own.
+            // This node has built or received such a certificate already, and passes on its own. The header is
+            // unverified, so an earlier leader could otherwise use up the one copy for each rank.
             if let Some(own) = self.chain.commit.as_ref().filter(|_| !recipients.is_empty())
+                && sender == self.view.leader
                 && self.view.groups.raise_commit_rank(own.header.get_rank())
             {
                 self.send_message(recipients, Message::Certificate(own.to_arc()));

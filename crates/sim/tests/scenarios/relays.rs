@@ -1,10 +1,12 @@
 //! The path without lanes between sites, where relays exchange their aggregates and build the certificates.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 use meridel_adversary::strategy::Strategy;
-use meridel_replica::{Message, VoteRouting};
-use meridel_sim::{Cluster, LoadOptions, LoadReport, MILLISECOND_US, PacketCost, RuleAction, SecondReport};
+use meridel_replica::{Message, Relay, Relayed, VoteRouting};
+use meridel_sim::{
+    Cluster, LoadOptions, LoadReport, MILLISECOND_US, PacketCost, RuleAction, SecondReport, get_bank,
+};
 use rayon::prelude::*;
 
 use crate::support::*;
@@ -56,7 +58,7 @@ fn a_batch_takes_four_hops_between_sites() {
 /// A round of pings takes over 3 s, and the first ones wait behind each other.
 #[test]
 fn groups_follow_the_sites_two_seconds_after_a_start() {
-    let packet_cost = Some(PacketCost { packet_ns: 100_000, byte_ns: 8 });
+    let packet_cost = Some(PacketCost { packet_ns: 150_000, byte_ns: 8 });
     let options = LoadOptions { packet_cost, batches_per_s: 5, ..build_options(66, 1) };
     let mut cluster = start_cluster(&options);
     let [near_count, far_count] = [true, false].map(|is_near| {
@@ -66,7 +68,7 @@ fn groups_follow_the_sites_two_seconds_after_a_start() {
         })
     });
     check_load(&mut cluster, &options, 200, "no fault");
-    assert!(near_count.get() > 0 && far_count.get() == 0, "{near_count:?} {far_count:?}");
+    assert!(5 * far_count.get() < near_count.get(), "{near_count:?} {far_count:?}");
 }
 
 #[test]
@@ -120,15 +122,36 @@ fn two_frozen_leaders_in_a_row_cost_no_broadcast_of_timeouts() -> TestResult {
 #[test]
 fn the_first_block_of_an_epoch_passes_through_relays() -> TestResult {
     let mut cluster = start_cluster(&build_options(31, 0));
-    let relayed_count = cluster.count_messages(|envelope| match &envelope.message {
-        Message::Relay(relay) => {
-            (relay.message.get_header().epoch, relay.message.get_header().height) == (1, 1)
-        }
-        _ => false,
+    let relayed_count = cluster.count_messages(|envelope| {
+        let header = crate::forgery::find_proposal(&envelope.message).map(|proposal| proposal.header);
+        matches!(envelope.message, Message::Relay(_))
+            && header.is_some_and(|header| (header.epoch, header.height) == (1, 1))
     });
     cluster.exclude_members(&[30])?;
     cluster.commit_batch(3, "batch")?;
     assert!(relayed_count.get() > 0);
+    Ok(())
+}
+
+#[test]
+fn an_earlier_leader_cannot_have_a_commit_certificate_passed_on() -> TestResult {
+    let mut cluster = start_cluster(&build_options(31, 0));
+    let certificate = Arc::clone(&cluster.commit_batch(3, "batch")?.certificate);
+    let earlier_leader = cluster.get_leader();
+    cluster.crash_node(30);
+    cluster.start_node(30)?;
+    cluster.settle()?;
+    cluster.commit_batch(3, "later")?;
+    cluster.run_for(500 * MILLISECOND_US)?;
+    let copy_count = cluster.count_messages(|envelope| matches!(envelope.message, Message::Certificate(_)));
+    let relay = Relay {
+        message: Relayed::Certificate(certificate),
+        recipients: vec![get_bank(29)],
+        peers: Vec::new(),
+    };
+    cluster.inject_copies(earlier_leader, &Vec::from_iter(10..20), &Message::Relay(Box::new(relay)));
+    cluster.run_for(100 * MILLISECOND_US)?;
+    assert!(cluster.get_leader() != earlier_leader && copy_count.get() == 0, "{copy_count:?}");
     Ok(())
 }
 

@@ -10,7 +10,7 @@ const VOTER_COUNT: usize = 13;
 /// One in each millisecond.
 const BATCH_COUNT: usize = 5_000;
 
-fn start_relayed_cluster() -> Result<Cluster, Violation> {
+fn start_relayed_cluster(window: Option<u64>) -> Result<Cluster, Violation> {
     let options = LoadOptions {
         voter_count: VOTER_COUNT,
         vote_routing: Some(VoteRouting::Relays),
@@ -18,14 +18,26 @@ fn start_relayed_cluster() -> Result<Cluster, Violation> {
         processor_cost_percent: 10,
         ..LoadOptions::default()
     };
-    let mut cluster = options.build_cluster();
+    let mut config = options.build_config();
+    config.settings.window = window;
+    let mut cluster = options.build_cluster_from(config);
     cluster.start_and_warm_up()?;
     Ok(cluster)
 }
 
 #[test]
 fn consecutive_epoch_changes_do_not_starve_batches() -> TestResult {
-    let mut cluster = start_relayed_cluster()?;
+    check_backlog_across_epochs(None, 150)
+}
+
+/// Without overlap, blocks of the initial size could not carry the load.
+#[test]
+fn an_epoch_inherits_the_block_budget() -> TestResult {
+    check_backlog_across_epochs(Some(1), 250)
+}
+
+fn check_backlog_across_epochs(window: Option<u64>, max_mean_count: usize) -> TestResult {
+    let mut cluster = start_relayed_cluster(window)?;
     let (mut motion_count, mut open_counts) = (0, Vec::new());
     for index in 0..BATCH_COUNT {
         if cluster.get_epoch() == motion_count {
@@ -42,13 +54,16 @@ fn consecutive_epoch_changes_do_not_starve_batches() -> TestResult {
     assert!(motion_count >= 10, "only {motion_count} epochs");
     // The backlog doubles and halves within each epoch, so one sample would depend on its phase.
     let mean_count = open_counts.iter().sum::<usize>() / open_counts.len();
-    assert!(mean_count <= 150, "a mean of {mean_count} batches are open in the last second: {open_counts:?}");
+    assert!(
+        mean_count <= max_mean_count,
+        "a mean of {mean_count} batches are open in the last second: {open_counts:?}"
+    );
     Ok(())
 }
 
 #[test]
 fn copies_of_ordered_batches_use_up_no_block() -> TestResult {
-    let mut cluster = start_relayed_cluster()?;
+    let mut cluster = start_relayed_cluster(None)?;
     let (view, nodes) = (cluster.get_status(0).view, Vec::from_iter(0..VOTER_COUNT));
     cluster.block_groups(RuleAction::Drop, COMMIT_MESSAGES, &nodes);
     for node in nodes {
