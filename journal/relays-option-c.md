@@ -54,12 +54,14 @@ The interval follows the prepare time, so busy processors get fewer blocks. A le
 
 With 37 random voters frozen the longest wait fell from 4,398 ms and a view change to 328 and 524 ms, in two versions, without one. A frozen leader costs 1,647 instead of 2,055 ms.
 
+300 voters without a fault, for 3 s, have 145 / 305 instead of 317 / 488, and 143 / 176 after the first second. Their leader sends 159 Mbit/s.
+
 On real processes, 31 voters with `vote_routing = "relays"` on five emulated sites at 500 batches/s had a p50 of 75 to 81 ms in seven runs, against 121 in two. Their p99 was 86, 87, 87, 145, 177, 222 and 1,651, against 219 and 220.
 The host had three times as many runnable threads as cores, and I did not trace the slow seconds.
 
 ## Attacks
 
-`strategies/*relays*.json`, with 25 of 101 voters, 300 batches/s and 4 s, before the last three fixes below. The fault-free p99 is 112 ms. No run changed its view.
+`strategies/*relays*.json`, with 25 of 101 voters, 300 batches/s and 4 s, before the fixes below. The fault-free p99 is 112 ms. No run changed its view.
 
 | Relays that | p99 | The longest wait |
 |---|---|---|
@@ -81,6 +83,19 @@ With all five relays of 31 voters delaying, p50 is 267 ms instead of about 80 un
   cost two timeouts, one of them as the collector of timeouts. A second collector, f views later, brought the wait to 1.6 s.
 - **A motion in an epoch's first blocks closed it before the origins had handed off again.** Inline items now wait for the first certificate. The backlog then swings between 70 and 183 batches in each epoch, so
   `consecutive_epoch_changes_do_not_starve_batches` now limits its mean over a second to 150, instead of one sample.
+
+## The known issues without lanes
+
+None has ended. Their tests depend on the seed, so each was run with many, before and after.
+
+| Case | Before | After |
+|---|---|---|
+| Batches of 55 kB for 30 s: seeds with a wait over 5 s | 10 of 10 | 9 of 10. The test now runs one such seed, instead of four of 10 s. |
+| Staged files on 10 Mbit/s: seeds with refusals | 4 of 25 | 4 of 25 |
+| The same on 2 Mbit/s | 6 of 25 | 3 of 25 |
+| In the other seeds, the last of the four files commits after | 95 to 150 s, with a median of 131 | 100 to 140 s, with a median of 119; but **in 3 of 22 not within 175 s** |
+
+In the one of those three that I traced, each new leader began the download again. No change here touches downloads, and so few runs cannot show whether the three are new.
 
 ## Not built
 
