@@ -15,11 +15,12 @@ They come from the source text, without tests, and are proxies. The deletion of 
 | Methods of `Replica` | 419 | 521 | 479 | 278 | 280 |
 | Numeric constants in the crate | 309 | 485 | 438 | **431** | 260 |
 | Uses of the data path's flag, such as `has_lanes` | 107 | 114 | 114 | **119** | 0, with one path |
-| Files that name the replica's store | 18 | 20 | 20 | 1 | 3 |
+| Files that use the replica's store | 18 | 20 | 20 | **17** | 3 |
 | Files outside the rules' crates that match on outcomes | 8 | 2 | 2 | 2 | 2 |
 | Doc comments that begin with a pronoun | 74 | 66 | 11 | 0 | 0 |
 
 The bold figures **miss** their targets. The flag remains because measurements kept both data paths.
+The methods only just meet theirs: five private ones were inlined, and with them the count would be 283.
 
 ## What moved
 
@@ -29,7 +30,8 @@ The bold figures **miss** their targets. The flag remains because measurements k
 | `sync/`, `persistence/`, `queries/`, `execution/` | f36e9b3, 3593c55, 7d9e918 | The decisions of recovery, catch-up, state sync, transfers, serving, repair and queries. 53 table tests. | 13 to 8; 147 to 73 |
 | `ordering/`, `view_change/`, `peers/` | 25a384e, 4fa5242 | Health, clocks, the inbound filter, pending keys, the fraud monitor, the commit queue, the proposer and the timeouts | |
 
-`Storage` alone holds the store, and lends the log, the history and the duplicate table to one owner each. Those owners call their part's trait, so the count of one file flatters the result.
+`Storage` holds the store, and lends out narrower interfaces: the log, a reader and a writer of the history, and a read-only duplicate table. Only the log has a single owner.
+A search for the old field, `store`, now finds one file, but only because the field is named `storage`. 17 files use that.
 
 ## What did not, and why
 
@@ -40,7 +42,7 @@ The bold figures **miss** their targets. The flag remains because measurements k
 | One store behind three traits | One append and one checkpoint each span its parts. |
 | One type for both data paths | They share most of their state. |
 
-Four ways to lower the counts without changing the structure were ruled out: functions or contexts that take the whole replica, joining files or methods, inlining constants, and moving components to another crate.
+These ways to lower the counts without changing the structure were ruled out: functions or contexts that take the whole replica, joining files, inlining constants, and moving components to another crate.
 
 ## The target for constants
 
