@@ -18,6 +18,9 @@ const CHUNKS_PER_SECOND: u64 = 1_000_000 / CHUNK_US;
 const MAX_RATE: f64 = 10_000_000.0;
 /// Amounts are log-uniform from one major unit to this many.
 const MAX_MAJOR_UNITS: f64 = 10_000.0;
+/// The limit for debtors that send the whole rate. Nobody pays them back, so their default balances would last
+/// for 2.8 million transfers of the usual amounts. These last for 140 million.
+const MAX_ONE_WAY_MAJOR_UNITS: f64 = 100.0;
 /// Upper bounds for the encoding of a batch without its transfers, and of one transfer.
 const BATCH_BYTES: f64 = 160.0;
 const TRANSFER_BYTES: f64 = 45.0;
@@ -109,6 +112,7 @@ pub struct Workload {
     node_count: usize,
     /// The fraction of all arrivals that belongs to `debtors`.
     share: f64,
+    max_major_units: f64,
     large_batch_bank: usize,
     /// Keeps the batch ids and the UETRs of several runs on one cluster apart.
     run_id: u32,
@@ -136,6 +140,7 @@ impl Workload {
             creditor_distribution: WeightedIndex::new(&weights)?,
             large_batch_bank: weights.iter().position(|weight| *weight == 1.0).unwrap_or(0),
             currencies: genesis.currencies.clone(),
+            max_major_units: MAX_MAJOR_UNITS,
             run_id: rand::random(),
             options,
             signer,
@@ -148,7 +153,7 @@ impl Workload {
 
     /// Lets the debtors send the whole rate, instead of their share of it.
     pub fn with_whole_rate(self) -> Self {
-        Self { share: 1.0, ..self }
+        Self { share: 1.0, max_major_units: MAX_ONE_WAY_MAJOR_UNITS, ..self }
     }
 
     /// Returns the batches per second of each bank, by index, whichever process sends them.
@@ -281,7 +286,7 @@ impl Workload {
         let creditor =
             (&self.creditor_distribution).sample_iter(&mut *rng).find(|&creditor| creditor != debtor);
         let currency = self.draw_currency(rng);
-        let major_units = MAX_MAJOR_UNITS.powf(rng.random());
+        let major_units = self.max_major_units.powf(rng.random());
         Transfer {
             creditor: self.signer.get_bank_id(creditor.expect("the samples never end")),
             currency: currency.code,
@@ -350,6 +355,16 @@ mod tests {
             "{repeat_count} of {}",
             uetrs.len()
         );
+    }
+
+    #[test]
+    fn a_sole_debtor_has_funds_for_30_million_transfers_in_each_currency() {
+        let (workload, mut rng) = (build_workload("lab", 0..1).with_whole_rate(), SmallRng::seed_from_u64(1));
+        let total: u64 = (0..10_000).map(|_| workload.draw_transfer(0, 0, &mut rng).amount).sum();
+        // No currency of the consortium has more than two decimals, and each has its own account.
+        let balance =
+            100 * meridel_devnet::DEFAULT_BALANCE_MAJOR_UNITS as u64 * workload.currencies.len() as u64;
+        assert!(total * 3_000 < balance, "10,000 transfers move {total} of {balance} minor units");
     }
 
     #[test]
