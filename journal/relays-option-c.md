@@ -55,6 +55,10 @@ The interval follows the prepare time, so busy processors get fewer blocks. A le
 With 37 random voters frozen the longest wait fell from 4,398 ms and a view change to 328 and 524 ms, in two versions, without one. A frozen leader costs 1,647 instead of 2,055 ms.
 
 300 voters without a fault, for 3 s, have 145 / 305 instead of 317 / 488, and 143 / 176 after the first second. Their leader sends 159 Mbit/s.
+A run of 2 s with 1,000 voters did not finish in 25 minutes on a shared host, so that size is unmeasured.
+
+**On 151 machines** ([question 15](where-time-goes.md#question-15)), p99 under churn was 722, 546 and 514 ms against 995, 1,168 and 920 for 0.4.0, and the busiest node sent 19 to 26 Mbit/s against 114 to 120.
+With 37 frozen voters the longest wait was 675 and 774 ms, against 1,380. The median, 211 to 242 against 302 to 340, is twice the simulator's.
 
 On real processes, 31 voters with `vote_routing = "relays"` on five emulated sites at 500 batches/s had a p50 of 75 to 81 ms in seven runs, against 121 in two. Their p99 was 86, 87, 87, 145, 177, 222 and 1,651, against 219 and 220.
 The host had three times as many runnable threads as cores, and I did not trace the slow seconds.
@@ -92,10 +96,13 @@ None has ended. Their tests depend on the seed, so each was run with many, befor
 |---|---|---|
 | Batches of 55 kB for 30 s: seeds with a wait over 5 s | 10 of 10 | 9 of 10. The test now runs one such seed, instead of four of 10 s. |
 | Staged files on 10 Mbit/s: seeds with refusals | 4 of 25 | 4 of 25 |
-| The same on 2 Mbit/s | 6 of 25 | 3 of 25 |
-| In the other seeds, the last of the four files commits after | 95 to 150 s, with a median of 131 | 100 to 140 s, with a median of 119; but **in 3 of 22 not within 175 s** |
+| The same on 2 Mbit/s | 28 of 85 | 4 of 85 |
+| Of the other seeds, those whose last file has not committed after 175 s | 2 of 57 | 4 of 81 |
 
-In the one of those three that I traced, each new leader began the download again. No change here touches downloads, and so few runs cannot show whether the three are new.
+The last row was not known before, and now has a test and a row of its own. In the run that I traced, each new leader began the download again. The median is about two minutes, before and after.
+
+**A padding leader is still replaced once it delays batches.** With 13 voters on 20 Mbit/s, the 2.4 Mbit/s of `padding-leader` tripled p99 to about 500 ms, and cost the leader its view. With overlap p99 is 151 ms, 1.3 times the usual,
+and the leader stays. From twice to ten times that padding, all three faulty leaders were replaced in each of ten runs. `a_padding_leader_is_replaced_without_lanes` therefore now pads twice and four times as much, with the default settings.
 
 ## Not built
 

@@ -167,15 +167,19 @@ fn a_padding_leader_is_replaced_without_lanes() {
         duration_s: 6,
         ..build_wide_area_options(20, 40)
     };
-    // Overlapping blocks would keep the padding from delaying any batch.
-    let mut config = options.build_config();
-    config.settings.window = Some(1);
-    let mut cluster = options.build_cluster_from(config);
-    cluster.start_and_warm_up().unwrap();
     let path = Path::new(STRATEGY_DIRECTORY).join(format!("{PADDING_LEADER}.json"));
-    cluster.set_strategy(&read_strategy(&path, 4)).unwrap();
-    let report = cluster.run_load(&options, |_, _| Ok(())).unwrap();
-    assert_eq!(report.view_change_count, 3, "{report}");
+    // With overlapping blocks, the kept strategy alone hardly delays a batch.
+    for copy_count in [2, 4] {
+        let mut strategy = read_strategy(&path, u16::MAX);
+        let padding_rule = strategy.rules[1];
+        strategy.rules.extend(std::iter::repeat_n(padding_rule, copy_count - 1));
+        strategy.budget_mbit_s = NonZero::new(20).unwrap();
+        let mut cluster = options.build_cluster();
+        cluster.start_and_warm_up().unwrap();
+        cluster.set_strategy(&strategy).unwrap();
+        let report = cluster.run_load(&options, |_, _| Ok(())).unwrap();
+        assert_eq!(report.view_change_count, 3, "{copy_count} times the padding: {report}");
+    }
 }
 
 #[test]
