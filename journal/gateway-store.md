@@ -72,6 +72,10 @@ After it, a restart settled a payment within 0.1 s, and 10,000 open requests too
 A later run of 1.3 million, on 20 cores of a machine with a load average of 120, had 9,857 a second in the median second and 9,592 in the last tenth, so a backlog of up to 6 s. It took 613 MiB, and wrote 6.0 kB for each payment;
 a run of 500,000 wrote 4.8 kB. After it, a restart settled a payment in 0.1 s, and 10,000 open requests took 589 MiB. A run needs 3.7 kB of disk for each payment, of which the four nodes have 2.0 and the journal 1.3.
 
+**The first run of 5 million on a quiet machine failed, by a fault of the benchmark.** It had 9,854 a second in the median second, but 2,834 in the last tenth, and 1.3 million stayed unanswered.
+Its one debtor had spent its 3 x 10^9 major units after 2.76 million payments, and the ledger allows a bank only 64 MiB of rejected transfers a minute. I first suspected the second level of merges, and `not_after_ms`, since the longest wait was 141 s.
+CSV files showed it in a minute: 2.77 million transfers settled and 2.07 million were rejected, and with smaller amounts all 5.05 million settled. That run's 3.7 million entries took 692 MiB and 7.2 kB of writes each; a restart then settled a payment within 0.1 s, and 10,000 open requests took 656 MiB.
+
 The journal alone (`time_journal`, one run on the shared machine) kept its rate: in each of the first eight half millions it took 9,688 to 11,475 payments a second, 10,306 in the first and 10,976 in the eighth.
 Its thread went from 73 to 88 us for each, and the peak memory to 848 MiB. It wrote 8.1 to 11.5 kB for each, so **the budget of 8 kB is missed** there. I have not separated the log, its checkpoints and the merges in that figure.
 
