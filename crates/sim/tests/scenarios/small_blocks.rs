@@ -48,3 +48,19 @@ fn a_burst_of_twenty_blocks_commits_on_an_idle_ledger() -> TestResult {
     let (operations, _) = submit_burst(&mut cluster, 40);
     cluster.wait_for_receipts(&operations, 1_500 * MILLISECOND_US)
 }
+
+/// The first windows of all origins hold 230 of these batches of 9 kB, which could not be refused any more.
+#[test]
+fn an_origin_keeps_at_most_one_large_batch_waiting_behind_small_blocks() -> TestResult {
+    let mut cluster = start_with_small_blocks()?;
+    let operations =
+        Vec::from_iter((0..8 * VOTER_COUNT).map(|index| cluster.submit_load_batch(index % VOTER_COUNT, 220)));
+    cluster.run_for(PROGRESS_TIMEOUT_US)?;
+    let waiting = operations.iter().filter(|operation| cluster.find_response(**operation).is_none());
+    let waiting_count = waiting.count();
+    assert!(
+        waiting_count <= VOTER_COUNT,
+        "{waiting_count} large batches have neither a receipt nor a refusal"
+    );
+    Ok(())
+}

@@ -1,12 +1,12 @@
 //! Limits the bytes that this node has at other nodes, where it can no longer refuse them.
 
 use super::placement::MAX_HANDOFF_AGE_US;
-use crate::{SizeClass, data_path::leader_budgets::HandoffWindow};
+use crate::data_path::leader_budgets::HandoffWindow;
 
 const MIN_CONGESTED_HANDOFF_BYTES: u64 = 4 << 10;
 /// While lanes have queues, all origins together may also hand off this many times `load_bytes`: about a second.
 const LOAD_SHARE_COUNT: u64 = 5;
-/// Without lanes, the blocks of small batches that an origin without recent commits may have at the leader.
+/// Without lanes, the blocks of each size class that an origin without recent commits may have at the leader.
 const UNPROVEN_BLOCK_COUNT: u64 = 2;
 /// Longer than the failure of one leader lasts.
 const TIMEOUTS_PER_HALVING: u64 = 4;
@@ -86,15 +86,12 @@ impl HandoffLimits {
         }
     }
 
-    /// Returns the limit at the leader of an epoch without lanes. The window is sized for blocks that grow. If
+    /// Returns the limit of each size class at the leader of an epoch without lanes. The window is sized for blocks that grow. If
     /// `block_bytes` keeps them small, it would hold a minute of this node's share under overload.
-    pub fn compute_leader_bytes(&self, class: SizeClass, block_bytes: u64, now_us: u64) -> u64 {
+    pub fn compute_leader_bytes(&self, block_bytes: u64, now_us: u64) -> u64 {
         let window_bytes = self.window.get_byte_count();
         let unproven_bytes = UNPROVEN_BLOCK_COUNT * block_bytes.clamp(1, window_bytes);
-        match class {
-            SizeClass::Small => window_bytes.min(unproven_bytes + self.count_recent_bytes(now_us)),
-            SizeClass::Large => window_bytes,
-        }
+        window_bytes.min(unproven_bytes + self.count_recent_bytes(now_us))
     }
 }
 
@@ -127,15 +124,12 @@ mod tests {
     }
 
     #[test]
-    fn small_blocks_limit_the_small_batches_at_the_leader() {
-        for (class, block_bytes, now_us, expected) in [
-            (SizeClass::Small, 1_000, 0, 12_000),
-            (SizeClass::Small, 1_000, 1_000_000, 2_000),
-            (SizeClass::Small, 1 << 20, 0, INITIAL_WINDOW_BYTES),
-            (SizeClass::Large, 1_000, 0, INITIAL_WINDOW_BYTES),
-        ] {
+    fn small_blocks_limit_the_batches_at_the_leader() {
+        for (block_bytes, now_us, expected) in
+            [(1_000, 0, 12_000), (1_000, 1_000_000, 2_000), (1 << 20, 0, INITIAL_WINDOW_BYTES)]
+        {
             assert_eq!(
-                build_limits().compute_leader_bytes(class, block_bytes, now_us),
+                build_limits().compute_leader_bytes(block_bytes, now_us),
                 expected,
                 "{block_bytes} {now_us}"
             );

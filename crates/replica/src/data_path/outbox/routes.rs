@@ -88,7 +88,7 @@ impl Outbox {
         block_bytes: u64,
         now_us: u64,
     ) -> Route {
-        let limit_bytes = self.handoff_limits.compute_leader_bytes(class, block_bytes, now_us);
+        let limit_bytes = self.handoff_limits.compute_leader_bytes(block_bytes, now_us);
         let grant_bytes = limit_bytes.saturating_sub(self.carriers.get_open_bytes(leader, class));
         Route { carrier: leader, cost_bytes: 0, grant_bytes }
     }
