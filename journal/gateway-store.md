@@ -76,6 +76,9 @@ a run of 500,000 wrote 4.8 kB. After it, a restart settled a payment in 0.1 s, a
 Its one debtor had spent its 3 x 10^9 major units after 2.76 million payments, and the ledger allows a bank only 64 MiB of rejected transfers a minute. I first suspected the second level of merges, and `not_after_ms`, since the longest wait was 141 s.
 CSV files showed it in a minute: 2.77 million transfers settled and 2.07 million were rejected, and with smaller amounts all 5.05 million settled. That run's 3.7 million entries took 692 MiB and 7.2 kB of writes each; a restart then settled a payment within 0.1 s, and 10,000 open requests took 656 MiB.
 
+With the funded debtor, one run on a RAM disk of the shared machine (load average 22 to 70) settled 4.59 million of 5.05 million, with no violation or rejection. It had 9,545 a second in the median second, and 12,041 in the last tenth, with 719 MiB.
+It fell up to 94 s behind its schedule, and the rest was unanswered at the deadline; I did not trace that to the other load. A restart took 0.1 s, and 10,000 open requests 628 MiB. A RAM disk shows neither the writes nor the cost of syncs.
+
 The journal alone (`time_journal`, one run on the shared machine) kept its rate: in each of the first eight half millions it took 9,688 to 11,475 payments a second, 10,306 in the first and 10,976 in the eighth.
 Its thread went from 73 to 88 us for each, and the peak memory to 848 MiB. It wrote 8.1 to 11.5 kB for each, so **the budget of 8 kB is missed** there. I have not separated the log, its checkpoints and the merges in that figure.
 
