@@ -12,6 +12,7 @@ a model-made review, and no audit. Its only change to the code was `bench --hist
 | [Fifth](#fifth-check), by a fifth model | 960d4ee | No wrong answer and no loss with lanes, on one machine and without liars. Its review found one weakened workload, which was restored. |
 | [Release 0.4.0](#check-of-release-040) | 0c54459 to a4dc34a | One bug that reordered gateway payments. The 11 histories of two further testers passed after its fix. |
 | [The gateway of 0.5.0](#check-of-the-gateway-of-050) | 766001f | No wrong answer, no loss and no reordering in two runs of a million payments. One wrong answer to `DELETE` outside them, since fixed. |
+| [Release 0.5.0](#check-of-release-050) | 766001f to 7d9e918 | No wrong answer and no loss in 59 runs. On an overloaded machine, two left batches unanswered. |
 
 ## Setup
 
@@ -501,3 +502,25 @@ Outside those runs the tester found one bug: after a restore, [`DELETE` left a w
 The repetition at that commit, on a busier machine, **did not finish**: it reached its time limit after 933,983 messages, without a violation.
 
 **Not exercised:** torn sectors, a node's power loss, partitions, liars, wrong clocks, HSMs, TLS and upgrades. Returns, trades and the content of delivered messages had only single trials.
+
+## Check of release 0.5.0
+
+A model that wrote none of the code recorded the clients of 4 to 31 node processes, of gateways and of a member without a node, on one machine, and replayed each history by the documented rules.
+The faults were kills, pauses, partitions, slow links, liars, old, empty and damaged disks, power loss that drops unsynced writes, wrong clocks, resets of time, recovery orders and upgrades from 0.4.0.
+The checker detected its planted violations, up to 118 in a run.
+
+| Commit | Runs | Operations | Entries | Faults |
+|---|---|---|---|---|
+| 766001f | 23 | 1.28 million | 899,929 | 357 |
+| e94ec7b | 20 | 1.01 million | 535,207 | 254 |
+| 7d9e918 | 16 | 1.08 million | 853,936 | 205 |
+
+| Promises | Verdict |
+|---|---|
+| 1 to 10, 12, 13, 15, 16 and 18; the queue and trades; statements in pages; the upgrade | Held |
+| 11 and 14 | Held, **except at a load average over 100**. Two runs at 5,000 batches/s then left batches unanswered, and passed once their processes had priority. One probe took 14.9 s while other clients got receipts. |
+
+Eleven further runs failed by errors of the checker, which were corrected, or because another program had taken their ports.
+
+**Not exercised:** promise 17, HSMs, archives, the failover of a node or a gateway, pacs files, lying servers, the Python client, more than 31 voters, and several machines.
+These commits precede the new relays (97cbf44) and the last fixes of the data path.
