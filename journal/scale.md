@@ -8,9 +8,9 @@
 | 1,000 voters at peak load through a leader failure and an exclusion: p99 1 s | **missed**: 14.8 s with the exclusion alone, and 5.7 s with both at 61% of the load. With four voters on each of 250 machines: 1.7 s with both at peak load. None unanswered, no violation. |
 | The same: no node sends over 200 Mbit/s | **missed**: 211 from a leader over 27 s, and 338 from a relay in one second |
 
-![Latency, CPU and bytes sent per node against the voter count](../docs/scale.svg)
+![Latency, CPU and bytes sent per node against the voter count](scale.svg)
 
-`benchmarks/plot-scale > docs/scale.svg` draws the plot.
+`benchmarks/plot-scale` at 766001fb drew the plot.
 
 ## Setup
 
