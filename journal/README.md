@@ -47,7 +47,7 @@ Each file records one design decision: the problem, every option with its number
 - [Hubs and trees, which were built and deleted](hubs-and-trees.md)
 - [Repairing those trees: swaps, a fallback and a new block](tree-repairs.md)
 - [Lanes with those trees: the number of hubs, the block interval, and what leaves lacked](tree-lanes.md)
-- [Measurements](measurements.md)
+- [Measurements](measurements.md), and [the figures of earlier releases](earlier-figures.md)
 
 ## Storage
 

@@ -7,7 +7,7 @@ with its votes. Blocks queued in the sockets ahead of everything else, the view 
 next leader started behind that queue. One member could cause the same on any link.
 
 Figures are simulated, at 31 voters on five sites and peak load, unless stated. Latency is p50 / p99 in ms. The figures of real machines are in
-[docs/performance.md](../docs/performance.md#limited-links).
+[earlier-figures.md](earlier-figures.md#limited-links).
 
 | Link | 5b3c9e1 | With flow control (a440ea9) |
 |---|---|---|

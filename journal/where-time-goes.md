@@ -313,18 +313,51 @@ Both targets now triple at high rates: [the simulated gain and cost](windows-fol
 What does the release take at peak on five sites, beside 0.4.0, the baseline and Jolteon: with 4, 13 and 31 voters, on 100 Mbit/s, and with 5,000 members? On one machine the shared disk decides p99, and packets cost nothing.
 31 machines of 2 cores answer that. The rates above peak then need 31 of 8 cores, with every program on the same ones: where does each end, and what do a paused site, a paused voter and twice the capacity cost with the new targets?
 
+### Result (p50 / p99 in ms)
+
+[Performance](../docs/performance.md#five-sites) has the figures. Those on 2 cores are of commit e94ec7b2, and those on 8 cores of 7d9e918f, on machines without IFMA.
+
+- **At peak, one bank set p99.** It sent 12% of the load from a machine that lost 1.0 to 1.1 of its 2 cores and had 0.1 to 0.2 idle, so its own client started calls up to 177 ms late. Another node cannot help that. The median bank had a p99 of 102 to 116.
+  The baseline had 97 / 355, 86 / 569 and 87 / 582 there. On 8 cores the same load had 81 / 125, against Jolteon's 120 / 157.
+- The run at 20,000 batches/s had a view change, and was slower than those at 40,000 and 70,000.
+- **A paused site now costs 234 / 610,** where the old targets had a p99 of 2.4 to 6.0 s. That is one run on other machines.
+- The first run with 5,000 members began before they were registered, which took over 200 s and 2,224 epochs, and left most batches unanswered. daf3b66f removed that cause.
+  At 33c0ae51, on other machines, 776 epochs registered them in 132 s. p50 then fell from 700 to 130 within 13 s, but p99 stayed at 2 to 6 s, with five view changes. The median machine had 0.6 cores idle. That tail is not traced.
+
+| 60 s | 150,000 of one | 100,000 of ten |
+|---|---|---|
+| p50 / p99, against the limit of 63 | 216 / 1,442 | 438 / 1,361 |
+| p50 / p99 of the best second | 141 / 222 | 179 / 264 |
+| A typical batch: outbox, proposal, data, execution, prepare, sync, commit | 0, 86, 13, 12, 32, 10, 28 | 3, 218, 18, 15, 71, 16, 46 |
+| The slowest 1% | 66, 400, 135, 148, 25, 43, 27 | 427, 689, 113, 120, 33, 11, 21 |
+| The median block commits at half / 90% / the last of the machines | 100 / 110 / 244 | 134 / never / never |
+| Voters that replayed; view changes | 6; 10 | 9; 10 |
+| The median node's cores: all; signatures; executor; ordering | 3.4; 1.8; 0.34; 0.49 | 3.5; 1.4; 0.53; 0.43 |
+| The median machine's cores: working, stolen, idle | 4.4, 0.4, 2.9 | 4.7, 0.2, 2.9 |
+| Mbit/s, median / busiest; disk busy, median | 221 / 349; 27% | 468 / 541; 43% |
+
 ## Question 15
 
 The relays have been [repaired](relays-option-c.md) in place of the trees. In the simulator they halve p99 under churn at 151 voters, but it had promised that for the trees too, and 151 real nodes need about 100 cores.
 Do they beat 0.4.0 on 151 machines of 2 cores, under churn and with f frozen voters? Only if so: do 1,000 voters answer everything through a killed leader and an exclusion? The fewest machines that give each a core are 250 of 4 cores.
 
+### Result (p50 / p99 in ms)
+
+[Performance](../docs/performance.md#five-sites) has the figures. 151 machines ran 97cbf440 without its wait of inline items, by the method of question 8.
+
+- **The repaired relays won every round:** p99 under churn was 0.73, 0.47 and 0.56 of 0.4.0's, with a fifth of the bytes at the busiest node, for 0.29 cores instead of 0.16. The voter that started late checked seven epochs within about 1 s.
+- With 37 frozen voters they had 254 / 482, and 300 / 575 with a whole site among them, without a view change. 0.4.0 had 410 / 1,162.
+- Without a fault they had 212 / 352, where the simulator has 112 / 129. A tenth of a second of that is not explained. Starved hosts again had the slowest banks.
+- 1,000 voters ran 33c0ae51. All 100,145 entries were answered, after 533 refusals that were repeated. The killed leader cost 1.3 s. **The exclusion stopped receipts for 3.2 s,** because the new epoch lost its first view; why was not traced.
+  The cluster had also used 30 views to start. I lost the results of a first run, whose output was too large to copy.
+
 ## What stands in the way
 
-The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 2 times that, and p99 2.8 to 5.6 times in short runs and 27 times in the one of a minute.
+The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 3.4 times that, and p99 2.8 to 5.6 times in short runs and over 20 times in those of a minute.
 
 1. **A busy bank on a starved host.** A client now leaves a slow node, but its own threads need 27 to 36 us for each batch, and share that host.
-2. **Voters that stay behind.** One that loses 3 of 8 cores replays for the whole run. With 7 such voters, or a site down, every quorum waits for the slowest of the rest, and p50 triples.
-3. **The way to a block** takes 46 to 66 ms for a typical batch, against 30. The leader executes one block at a time, and the largest bank hands off a sixth to a half of its batches.
-4. **Changes of leader under load.** A successor inherits the backlog, and can lose its view for overdue work within 150 ms.
-5. Threads wait for a core for 30 to 55% as long as they run, on machines that are almost half idle. Scheduler hints gained nothing on one machine ([node-stages.md](node-stages.md)).
-6. **Above 64 voters,** each phase of a tree has five BLS checks in series, and the repair mistakes slow machines for failed ones ([tree-lanes.md](tree-lanes.md), [tree-repairs.md](tree-repairs.md)).
+2. **Voters that stay behind.** One that loses 3 of 8 cores replays for the whole run. With 7 such voters, every quorum waits for the slowest of the rest, and p50 triples.
+3. **The way to a block** takes 46 to 218 ms for a typical batch, against 30. The leader executes one block at a time, and the largest bank hands off up to three quarters of its batches.
+4. **Changes of leader under load.** There were ten in a minute, where the term explains two, and each successor inherits the backlog.
+5. Threads wait for a core for 30 to 55% as long as they run, on machines that are a third idle. Scheduler hints gained nothing on one machine ([node-stages.md](node-stages.md)).
+6. **Above 64 voters,** a lasting leader sends 12 copies of each block, and at 1,000 an epoch can lose its first view.
