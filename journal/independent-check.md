@@ -505,7 +505,7 @@ The repetition at that commit, on a busier machine, **did not finish**: it reach
 
 ## Check of release 0.5.0
 
-A model that wrote none of the code recorded the clients of 4 to 31 node processes, of gateways and of a member without a node, on one machine, and replayed each history by the documented rules.
+A model that wrote none of the code recorded the clients of 4 to 67 node processes, of gateways and of a member without a node, on one machine, and replayed each history by the documented rules.
 The faults were kills, pauses, partitions, slow links, liars, old, empty and damaged disks, power loss that drops unsynced writes, wrong clocks, resets of time, recovery orders and upgrades from 0.4.0.
 The checker detected its planted violations, up to 118 in a run.
 
@@ -514,13 +514,18 @@ The checker detected its planted violations, up to 118 in a run.
 | 766001f | 23 | 1.28 million | 899,929 | 357 |
 | e94ec7b | 20 | 1.01 million | 535,207 | 254 |
 | 7d9e918 | 16 | 1.08 million | 853,936 | 205 |
+| 33c0ae5 | 19 | 968,272 | 679,094 | 279 |
+| 8d0fcca | 17, of which the script aborted one | 938,881 | 600,748 | 235 |
 
 | Promises | Verdict |
 |---|---|
 | 1 to 10, 12, 13, 15, 16 and 18; the queue and trades; statements in pages; the upgrade | Held |
 | 11 and 14 | Held, **except at a load average over 100**. Two runs at 5,000 batches/s then left batches unanswered, and passed once their processes had priority. One probe took 14.9 s while other clients got receipts. |
 
-Eleven further runs failed by errors of the checker, which were corrected, or because another program had taken their ports.
+At the last two commits every promise above held, with lanes and with the new relays, on 4 to 13 voters. Each had three upgrades from 0.4.0 under load, with faults in the middle. One of 43 heals took 3.2 s, against a target of 3.
+One repair at 766001f took 31 s and did not repeat.
 
-**Not exercised:** promise 17, HSMs, archives, the failover of a node or a gateway, pacs files, lying servers, the Python client, more than 31 voters, and several machines.
-These commits precede the new relays (97cbf44) and the last fixes of the data path.
+Thirteen further runs failed by errors of the checker, which were corrected, or because another program had taken their ports.
+
+**Not exercised:** promise 17, HSMs, archives, the failover of a node or a gateway, pacs files, lying servers, the Python client, earlier releases than 0.4.0, and several machines.
+The checker's rules for the upgrade's commands, recovery orders and high rates have no planted violation, and nobody else has reviewed its corrections.
