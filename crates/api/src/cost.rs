@@ -5,9 +5,12 @@ use std::{
     time::Duration,
 };
 
-use meridel_types::{Genesis, Item, MAX_BANK_WAITING_COUNT, MemberRecord, QueuedTransfer, api::Request};
+use meridel_types::{
+    Error, ErrorCode, Genesis, Item, MAX_BANK_WAITING_COUNT, MemberRecord, QueuedTransfer, Receipt,
+    api::{MAX_RESPONSE_BYTES, Request},
+};
 
-use crate::metrics::RequestKind;
+use crate::{budget::Meter, memory::Reservation, metrics::RequestKind};
 
 /// Paths, headers and the state summary of a read, or the counters of a status.
 const SMALL_RESPONSE_BYTES: usize = 4096;
@@ -17,6 +20,8 @@ const BYTES_PER_ACCOUNT: usize = 32;
 /// A full queue. A decoded transfer is its fixed part, and on the heap a batch id, a reference and the terms of a trade.
 const QUEUE_BYTES: usize = MAX_BANK_WAITING_COUNT * (size_of::<QueuedTransfer>() + 360);
 pub(crate) const STORAGE_RESPONSE_BYTES: usize = 1 << 20;
+/// Reserved for each call, for its table entries and its receipt's path.
+pub(crate) const CALL_OVERHEAD_BYTES: usize = 1024;
 
 /// Decoding a request, tracking it, and encoding its answer.
 pub(crate) const FRAME_TIME: Duration = Duration::from_micros(10);
@@ -59,8 +64,8 @@ impl ResponseSizes {
             .store(size_of_val(members) + borsh::object_length(members).unwrap_or(0), Relaxed);
     }
 
-    /// Returns the bytes to reserve before the node builds the response. A submission's receipt is
-    /// about as large as the submission, which is already counted.
+    /// Returns the bytes to reserve before the node builds the response. A submission's own length is
+    /// already counted, and [`admit_receipt`] checks a receipt that is much larger.
     pub(crate) fn estimate_bytes(&self, request: &Request) -> usize {
         let count =
             if matches!(request, Request::GetNodeStatus) { &self.member_count } else { &self.node_count };
@@ -77,6 +82,33 @@ impl ResponseSizes {
             _ => small_bytes,
         }
     }
+}
+
+/// Refuses the receipt for a submission of `request_length` bytes if it is much larger and `memory` has no room.
+///
+/// A retry may omit the first copy's conditions, such as a message of 256 KiB, and its receipt has them all.
+pub(crate) fn admit_receipt(
+    receipt: &Receipt,
+    request_length: usize,
+    memory: &Reservation,
+    meter: Option<&Meter>,
+) -> Result<(), Error> {
+    // The receipts of a block share its certificate, but each of a closed epoch can need a copy of its own.
+    let closing_certificate = receipt.certificate.header.ledger.next_membership.map(|_| &receipt.certificate);
+    let length = borsh::object_length(&(&receipt.entry, closing_certificate)).unwrap_or(MAX_RESPONSE_BYTES);
+    let excess = length.saturating_sub(2 * (request_length + CALL_OVERHEAD_BYTES));
+    if excess == 0 {
+        return Ok(());
+    }
+    meter.inspect(|meter| meter.charge_thread_time(estimate_transfer_time(excess)));
+    if memory.has_capacity(excess) {
+        return Ok(());
+    }
+    // `overloaded` would state that the node has not taken the submission.
+    Err(ErrorCode::Unavailable.with(format!(
+        "no buffer space for the receipt of position {}, which has {length} bytes; repeat the request later",
+        receipt.position
+    )))
 }
 
 pub(crate) fn estimate_transfer_time(byte_count: usize) -> Duration {

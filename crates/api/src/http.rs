@@ -189,16 +189,18 @@ impl Caller {
         let (meter, timeout) = (self.connection.permit.get_meter(), self.shared.limits.get_request_timeout());
         let call = |request| call_node(&self.shared.commands, request, meter.as_ref(), timeout);
         let motion = MotionKey::from_request(&request);
-        let (credentials, length) =
-            (meter.is_some().then_some(&self.credentials), borsh::object_length(&request));
-        let ticket =
-            QueueTicket::create(&self.connection.permit, credentials, length.unwrap_or(MAX_REQUEST_BYTES));
+        let length = borsh::object_length(&request).unwrap_or(MAX_REQUEST_BYTES);
+        let credentials = meter.is_some().then_some(&self.credentials);
+        let ticket = QueueTicket::create(&self.connection.permit, credentials, length);
         let first_call =
             call_node_with_ticket(&self.shared.commands, request, meter.as_ref(), ticket, timeout);
         let mut response = first_call.await.unwrap_or_else(Response::Error);
         if kind == RequestKind::Submit && is_ambiguous(&response) {
             let search = tokio::time::timeout_at(started_at + timeout, resolve_retry(response, motion, call));
             response = search.await.map_err(|_| build_timeout_error(timeout))?;
+        }
+        if let (RequestKind::Submit, Response::Receipt(receipt)) = (kind, &response) {
+            cost::admit_receipt(receipt, length, &reservation, meter.as_ref())?;
         }
         if !matches!(response, Response::Error(_)) {
             self.shared.metrics.observe_latency(Interface::Http, kind, started_at.elapsed());

@@ -403,7 +403,7 @@ impl<S: Store> Replica<S> {
         self.run_timed_step(Timer::TableRestore, Self::advance_table_restore)?;
         self.review_health();
         self.flush_log()?;
-        self.send_ready_receipts()?;
+        self.run_timed_step(Timer::Receipts, Self::send_ready_receipts)?;
         self.run_timed_step(Timer::Serving, Self::serve_next_sync_request)?;
         self.run_timed_step(Timer::Certificates, |replica| Ok(replica.publish_remaining_certificates()))?;
         self.run_timed_step(Timer::Deliveries, |replica| Ok(replica.repair_deliveries()))?;

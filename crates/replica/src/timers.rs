@@ -16,6 +16,7 @@ pub(crate) enum Timer {
     EntryFetch,
     PageRepair,
     TableRestore,
+    Receipts,
     Serving,
     Certificates,
     Deliveries,

@@ -22,14 +22,12 @@ use crate::{
     budget::Meter,
     command::{QueueTicket, allocate_call_id, build_timeout_error, call_node},
     connection_table::ConnectionPermit,
-    cost::STORAGE_RESPONSE_BYTES,
+    cost::{CALL_OVERHEAD_BYTES, STORAGE_RESPONSE_BYTES, admit_receipt},
     memory::Reservation,
     metrics::{Interface, RequestKind},
     retry::{MotionKey, convert_search_error, is_ambiguous, resolve_retry},
 };
 
-/// Reserved for each call, for its table entries and its receipt's path.
-const CALL_OVERHEAD_BYTES: usize = 1024;
 /// Storage queries run on the replica's thread, so a stream's further ones wait their turn.
 const MAX_ACTIVE_STORAGE_QUERIES: usize = 4;
 /// Storage queries also wait while this much is unsent.
@@ -192,8 +190,13 @@ impl Calls {
         if let Response::Error(error) = response {
             return self.refuse_request(call.client_id, error);
         }
+        if let (RequestKind::Submit, Response::Receipt(receipt)) = (call.kind, &response)
+            && let request_length = call.reserved_count - CALL_OVERHEAD_BYTES
+            && let Err(error) = admit_receipt(receipt, request_length, &self.memory, self.meter.as_ref())
+        {
+            return self.refuse_request(call.client_id, error);
+        }
         self.shared.metrics.observe_latency(Interface::Stream, call.kind, now - call.started_at);
-        // A receipt is about as large as the submission whose reservation just ended.
         let may_refuse = call.kind != RequestKind::Submit;
         self.output.push_response(call.client_id, response, may_refuse, &mut self.memory);
     }

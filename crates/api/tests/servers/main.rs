@@ -4,6 +4,7 @@ mod access;
 mod certificates;
 mod fixture;
 mod http;
+mod large_receipts;
 mod limits;
 mod queue;
 mod retries;

@@ -5,7 +5,10 @@ use std::ops::RangeInclusive;
 use foldhash::HashMap;
 use meridel_types::{BankId, Entry, Error, Hash, Item, api::Response};
 
-use crate::{Output, RequestId, data_path::outbox::EntryId, hash_multimap::HashMultimap};
+use crate::{Fallible, Output, RequestId, data_path::outbox::EntryId, hash_multimap::HashMultimap};
+
+/// The receipts that one step builds from the store. A small retry can cause the read of a large entry.
+pub(super) const MAX_STORED_RECEIPT_BYTES: usize = 4 << 20;
 
 /// The signing digest of a request's item if that is a batch, and the request.
 type WaiterKey = (Hash, RequestId);
@@ -74,6 +77,33 @@ impl Requests {
     /// Returns the requests whose entry is stored, with its position. Some may have been closed since.
     pub(super) fn take_ready_receipts(&mut self) -> Vec<(RequestId, u64, EntrySource)> {
         std::mem::take(&mut self.ready)
+    }
+
+    /// Closes the requests whose entry is stored, and appends the responses of `build_response` to `outputs`.
+    /// Past `MAX_STORED_RECEIPT_BYTES`, those that need the store stay ready.
+    pub(super) fn answer_ready_receipts(
+        &mut self,
+        build_response: impl Fn(u64, EntrySource) -> Fallible<Response>,
+        outputs: &mut Vec<Output>,
+    ) -> Fallible {
+        let mut stored_byte_count = 0;
+        for (id, position, source) in self.take_ready_receipts() {
+            let needs_store = !matches!(source, EntrySource::Memory(_));
+            if needs_store && stored_byte_count >= MAX_STORED_RECEIPT_BYTES {
+                self.queue_receipt(id, position, source);
+            } else if self.is_open(id) {
+                let response = build_response(position, source)?;
+                if needs_store {
+                    stored_byte_count += borsh::object_length(&response).unwrap_or(MAX_STORED_RECEIPT_BYTES);
+                }
+                outputs.extend(self.finish_request(id, response));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_ready_receipts(&self) -> bool {
+        !self.ready.is_empty()
     }
 
     pub(super) fn drop_closed_receipts(&mut self) {

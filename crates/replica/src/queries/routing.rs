@@ -99,22 +99,22 @@ impl<S: Store> Replica<S> {
         }))
     }
 
-    /// A receipt needs the whole tree that its certificate covers, so a detached node waits.
-    pub(crate) fn send_ready_receipts(&mut self) -> Fallible {
+    /// Returns the time of the next step. A receipt needs the whole tree that its certificate covers, so a
+    /// detached node waits.
+    pub(crate) fn send_ready_receipts(&mut self) -> Fallible<Option<u64>> {
         if self.chain.is_detached() {
             self.requests.drop_closed_receipts();
-            return Ok(());
+            return Ok(None);
         }
-        for (id, position, source) in self.requests.take_ready_receipts() {
-            if self.requests.is_open(id) {
-                let queries = HistoryQueries {
-                    history: CertifiedHistory::new(&self.storage, &self.chain),
-                    table: self.storage.get_table(),
-                };
-                self.respond(id, build_response(queries.answer_submission(position, source))?);
-            }
-        }
-        Ok(())
+        let queries = HistoryQueries {
+            history: CertifiedHistory::new(&self.storage, &self.chain),
+            table: self.storage.get_table(),
+        };
+        self.requests.answer_ready_receipts(
+            |position, source| build_response(queries.answer_submission(position, source)),
+            &mut self.outputs,
+        )?;
+        Ok(self.requests.has_ready_receipts().then_some(self.now.monotonic_us))
     }
 
     pub(crate) fn submit_read_marker(&mut self) {

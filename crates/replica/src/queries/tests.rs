@@ -3,13 +3,14 @@
 use meridel_types::{
     ErrorCode, Hash, Item, Nonce, Payload, ReadQuery,
     api::{Request, Response},
+    encode,
 };
 
 use super::{
     availability::Availability,
     history::{HistoryQueries, build_response},
     reads::{Reads, select_authentic_blocks},
-    requests::{EntrySource, Requests},
+    requests::{EntrySource, MAX_STORED_RECEIPT_BYTES, Requests},
 };
 use crate::{MarkedBlock, Output, persistence::tests::TestNode, testing::get_bank};
 
@@ -44,6 +45,27 @@ fn a_waiting_receipt_is_refused_once_and_only_while_its_request_is_open() {
     let outputs = requests.refuse_ready_receipts(&ErrorCode::Unavailable.with("behind"));
     assert!(matches!(outputs[..], [Output::Respond { id: 1, response: Response::Error(_) }]), "{outputs:?}");
     assert_eq!([1, 3].map(|id| requests.is_open(id)), [false, true]);
+}
+
+#[test]
+fn receipts_from_the_store_leave_in_bounded_steps_and_delay_none_from_memory() {
+    let (mut node, mut requests) = (TestNode::new(&[]), Requests::default());
+    let batch = node.consortium.sign_batch(0, "large", &[(1, 1); 10_000]);
+    node.commit_block(Payload { items: vec![Item::Batch(batch)], read_markers: Vec::new() });
+    let queries = HistoryQueries { history: node.get_certified_history(), table: node.storage.get_table() };
+    let receipt = queries.history.build_receipt(0, None).unwrap();
+    let max_count = MAX_STORED_RECEIPT_BYTES.div_ceil(encode(&receipt).len());
+    let last_id = 3 * max_count as u64;
+    (0..=last_id).for_each(|id| requests.open_request(id));
+    (0..last_id).for_each(|id| requests.queue_receipt(id, 0, EntrySource::Store));
+    requests.queue_receipt(last_id, 0, EntrySource::Memory(receipt.entry));
+    for expected_count in [max_count + 1, max_count, max_count] {
+        let mut outputs = Vec::new();
+        let build_receipt = |position, source| build_response(queries.answer_submission(position, source));
+        requests.answer_ready_receipts(build_receipt, &mut outputs).unwrap();
+        assert_eq!((outputs.len(), requests.is_open(last_id)), (expected_count, false));
+    }
+    assert!(!requests.has_ready_receipts());
 }
 
 #[test]
