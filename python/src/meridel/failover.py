@@ -58,8 +58,8 @@ class Call(Generic[T]):
         # Each idle node, with the time from which it may be asked.
         self._idle = collections.deque((0.0, node) for node in nodes)
         self._active: set[Session] = set()
-        self._results: queue.SimpleQueue[tuple[Session, tuple[T] | Exception] | NoAnswerError]
-        self._results = queue.SimpleQueue()
+        # In CPython 3.11 and 3.12, `SimpleQueue.get` hangs if its timeout passes during an interruption.
+        self._results = queue.Queue[tuple[Session, tuple[T] | Exception] | NoAnswerError]()
         self._finished, self._verification_lock = threading.Event(), threading.Lock()
         self._failures: dict[str, MeridelError] = {}
         self._has_ambiguous_failure = False

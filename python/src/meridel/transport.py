@@ -7,6 +7,7 @@ import ipaddress
 import json
 import os
 import secrets
+import selectors
 import socket
 import ssl
 import tempfile
@@ -14,7 +15,7 @@ import threading
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
@@ -36,6 +37,7 @@ _MAX_REFUSAL_BYTES = 64 << 10
 _READ_BYTES = 64 << 10
 # For TCP and TLS at one address of a name that has further ones.
 ADDRESS_TIMEOUT_SECONDS = 1.0
+_CANCELLATION_POLL_SECONDS = 0.05
 
 # By `Node.address`. Each request has its own connection, so it starts at the address that worked last.
 _working_addresses: dict[str, str] = {}
@@ -177,21 +179,21 @@ class Session:
         host = host.strip("[]")
         records = socket.getaddrinfo(host, int(port), type=socket.SOCK_STREAM)
         working_address = _working_addresses.get(self.node.address)
-        addresses = sorted(
-            (str(record[4][0]) for record in records), key=lambda text: text != working_address
-        )
-        for index, address in enumerate(addresses, 1):
-            is_last = index == len(addresses)
+        records.sort(key=lambda record: record[4][0] != working_address)
+        for index, (family, *_, address) in enumerate(records, 1):
+            is_last = index == len(records)
             timeout = self._get_remaining_time() if is_last else ADDRESS_TIMEOUT_SECONDS
             try:
                 with contextlib.ExitStack() as attempt:
-                    connection = self._open_socket(attempt, host, (address, int(port)), timeout)
+                    plain = attempt.enter_context(socket.socket(family, socket.SOCK_STREAM))
+                    self._connect_socket(plain, address, timeout)
+                    connection = self._start_transport(attempt, host, plain)
                     stack.push(attempt.pop_all())
             except (OSError, NodeError):
                 if is_last or self._is_cancelled:
                     raise
             else:
-                _working_addresses[self.node.address] = address
+                _working_addresses[self.node.address] = str(address[0])
                 connection.settimeout(self._get_remaining_time())
                 return connection
         raise UnreachableError("unavailable", f"{host} has no address")
@@ -199,10 +201,26 @@ class Session:
     def _get_remaining_time(self) -> float:
         return max(self._deadline - time.monotonic(), 0.001)
 
-    def _open_socket(
-        self, stack: contextlib.ExitStack, host: str, address: tuple[str, int], timeout: float
+    def _connect_socket(self, connection: socket.socket, address: tuple[Any, ...], timeout: float) -> None:
+        """`cancel` cannot interrupt a blocking `connect`, which keeps its descriptor until the deadline."""
+        deadline = time.monotonic() + timeout
+        connection.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            connection.connect(address)
+        with selectors.DefaultSelector() as selector:
+            selector.register(connection, selectors.EVENT_WRITE)
+            while not selector.select(min(_CANCELLATION_POLL_SECONDS, timeout)):
+                if self._is_cancelled:
+                    raise ConnectionAbortedError("the call has ended")
+                if time.monotonic() >= deadline:
+                    raise TimeoutError("timed out")
+        if error_number := connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(error_number, os.strerror(error_number))
+        connection.settimeout(timeout)
+
+    def _start_transport(
+        self, stack: contextlib.ExitStack, host: str, connection: socket.socket
     ) -> socket.socket:
-        connection = stack.enter_context(socket.create_connection(address, timeout))
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         with self._lock:
             if self._is_cancelled:
