@@ -169,3 +169,32 @@ def test_it_follows_an_epoch_change_and_reports_a_halt_for_every_batch(tmp_path)
             (meridel.UnknownResultError, "halted")
         ] * BATCH_COUNT
         assert len(submissions) == 1
+
+
+@pytest.mark.parametrize(
+    ("stream_code", "single_codes", "expected_code"),
+    [
+        (OVERLOADED_TAG, ["overloaded"], "overloaded"),
+        (OVERLOADED_TAG, ["unavailable", "overloaded"], "unavailable"),
+        (OVERLOADED_TAG + 1, ["overloaded"], "unavailable"),
+        (None, ["overloaded"], "unavailable"),
+    ],
+)
+def test_overloaded_means_that_no_copy_of_that_batch_was_taken(
+    directory, stream_code, single_codes, expected_code
+):
+    """The relay replaces the answer for the first batch, and withholds that for the second, which settles."""
+    client, codes = open_client(directory, timeout=2), list(single_codes)
+    prefix = f"taken-{stream_code}-{len(codes)}"
+
+    def refuse_batch(signed):
+        raise meridel.UnknownResultError(codes.pop(0) if len(codes) > 1 else codes[0], "refused", {})
+
+    def change_frame(frame, count):
+        is_first = frame[0] == RECEIPT_TAG and frame[1] == 1
+        return refuse_with(stream_code)(frame) if is_first and stream_code else None
+
+    with run_relay(client.nodes[0], change_frame) as node:
+        client.nodes, client.submit_batch = (node, *client.nodes[1:]), refuse_batch
+        results = list(client.submit_batches(sign_batches(client, prefix, 2)))
+    assert [result.code for result in results] == [expected_code, "unavailable"]

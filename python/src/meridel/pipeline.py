@@ -16,7 +16,7 @@ from .codec import encode
 from .errors import MeridelError, NoAnswerError, NodeError, UnknownResultError
 from .failover import RETRY_DELAY_SECONDS
 from .formats import SignedBatch
-from .stream import ReceiptFrame, Stream
+from .stream import ReceiptFrame, RefusalFrame, Stream
 
 T = TypeVar("T", covariant=True)
 
@@ -51,6 +51,15 @@ class _Slot:
     is_answered: bool = False
     frame: ReceiptFrame | None = None
     outage: NoAnswerError | None = None
+    #: The copies that were sent, on any stream or alone, and not refused as `overloaded`.
+    open_copy_count: int = 0
+
+    def correct_error(self, error: NoAnswerError) -> NoAnswerError:
+        """`overloaded` states that no node has taken the batch, so it must hold for every copy."""
+        if error.code != "overloaded" or not self.open_copy_count:
+            return error
+        message = f"{error}, and a node may have taken an earlier copy"
+        return UnknownResultError("unavailable", message, error.failures)
 
 
 class Pipeline(Generic[T]):
@@ -87,8 +96,9 @@ class Pipeline(Generic[T]):
                 if not self._slots:
                     break
                 result = self._wait_for_result(self._slots[0])
-                self._byte_count -= len(self._slots.popleft().encoded)
-                yield result
+                slot = self._slots.popleft()
+                self._byte_count -= len(slot.encoded)
+                yield slot.correct_error(result) if isinstance(result, NoAnswerError) else result
         finally:
             self._close_stream()
         if self._input_error:
@@ -143,14 +153,17 @@ class Pipeline(Generic[T]):
             while self._unsent and len(self._requests) < self._window:
                 slot = self._unsent.popleft()
                 self._requests[self._stream.queue_batch(slot.encoded)], slot.is_sent = slot, True
+                slot.open_copy_count += 1
             for request_id, frame in self._stream.exchange_frames(timeout):
                 if request_id not in self._requests:
                     raise NodeError("malformed", f"the node has answered the unknown request {request_id}")
                 slot = self._requests.pop(request_id)
+                if isinstance(frame, RefusalFrame):
+                    slot.is_answered, slot.frame = True, None
+                    slot.open_copy_count -= frame.is_overloaded
+                    continue
                 max_length = 2 * len(slot.encoded) + _MAX_EXTRA_RECEIPT_BYTES
-                if frame and (
-                    len(frame.data) > max_length or len(frame.certificate.data) > _MAX_CERTIFICATE_BYTES
-                ):
+                if len(frame.data) > max_length or len(frame.certificate.data) > _MAX_CERTIFICATE_BYTES:
                     raise NodeError("too_large", "the node has sent an oversized receipt")
                 slot.is_answered, slot.frame = True, frame
         except NodeError:
@@ -179,7 +192,7 @@ class Pipeline(Generic[T]):
         if (receipt := self._verify_answer(slot)) is not None:
             self._window = min(self._window + 1, self._max_in_flight)
             return receipt
-        result = self._submit_alone(slot.signed)
+        result = self._submit_alone(slot)
         if self._unsent and self._unsent[0] is slot:
             self._unsent.popleft()
         elif not isinstance(result, NoAnswerError):
@@ -203,12 +216,13 @@ class Pipeline(Generic[T]):
         self._repeat_requests(lambda _: True)
         self._switch_node()
 
-    def _submit_alone(self, signed: SignedBatch) -> T | NoAnswerError:
+    def _submit_alone(self, slot: _Slot) -> T | NoAnswerError:
         deadline = time.monotonic() + self._client.timeout
         while True:
             try:
-                return self._client.submit_batch(signed)
+                return self._client.submit_batch(slot.signed)
             except NoAnswerError as error:
+                slot.open_copy_count += error.code != "overloaded"
                 if error.code not in ("overloaded", "unavailable") or time.monotonic() >= deadline:
                     return error
             time.sleep(RETRY_DELAY_SECONDS)

@@ -21,6 +21,8 @@ _AUTHENTICATE_TAG = b"\1"
 _RESPONSE_TAG, _CERTIFICATE_TAG, _RECEIPT_TAG = range(3)
 _LENGTH_BYTES = 4
 _ID_END = 9
+# The tags of `error` and of its code.
+_OVERLOADED_RESPONSE = bytes([0, 23])
 _WOULD_BLOCK = BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError
 
 
@@ -37,6 +39,12 @@ class ReceiptFrame:
     certificate: CertificateFrame
     #: The encoding of the position, the entry and the path.
     data: bytes
+
+
+@dataclass(frozen=True)
+class RefusalFrame:
+    #: Only this refusal says that the node has not taken the batch.
+    is_overloaded: bool
 
 
 class Stream:
@@ -66,8 +74,8 @@ class Stream:
         self._unsent += _SUBMISSION_HEADER.pack(length, 0, self._next_id, 0, 0) + encoded
         return self._next_id
 
-    def exchange_frames(self, timeout: float) -> Iterator[tuple[int, ReceiptFrame | None]]:
-        """Sends what is queued, and yields the id of each answer that arrives. None stands for a refusal."""
+    def exchange_frames(self, timeout: float) -> Iterator[tuple[int, ReceiptFrame | RefusalFrame]]:
+        """Sends what is queued, and yields each answer that arrives, with its id."""
         try:
             self._send_bytes()
             if not self._receive_bytes() and timeout > 0:
@@ -84,7 +92,7 @@ class Stream:
             elif tag == _RECEIPT_TAG and self._certificate:
                 yield request_id, ReceiptFrame(self._certificate, frame[_ID_END:])
             elif tag == _RESPONSE_TAG:
-                yield request_id, None
+                yield request_id, RefusalFrame(frame.startswith(_OVERLOADED_RESPONSE, _ID_END))
             else:
                 raise NodeError("unavailable", f"the node has ended the stream with a frame of tag {tag}")
 
