@@ -123,7 +123,7 @@ impl Client {
             )),
             discovery_client: discovery_client.transpose()?,
             is_searching_members: Default::default(),
-            rule_version: RuleVersionCache::new(options.verifier.get_genesis().version),
+            rule_version: RuleVersionCache::new(&options.verifier),
             business_time_zone: options.business_time_zone,
             verifier: options.verifier,
             failover_window: FailoverWindow::new(hedging[CallKind::Batch as usize].compute_delay()),

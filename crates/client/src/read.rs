@@ -153,6 +153,7 @@ impl Client {
         if query.include_members {
             self.update_members(read.membership.get_epoch(), read.members.clone()).await;
         }
+        self.refresh_value_date_rule().await;
         Ok(read)
     }
 

@@ -30,6 +30,7 @@ impl Client {
                 result => break result?,
             }
         };
+        self.refresh_value_date_rule().await;
         if !receipt.entry.is_ambiguous_conflict() {
             return Ok(receipt);
         }

@@ -1,34 +1,46 @@
 //! Which rules the ledger has. No read proves that, so it is the word of the bank's own node or of f + 1 voters.
 
 use std::{
+    path::Path,
     sync::atomic::{AtomicU8, Ordering::Relaxed},
     time::Duration,
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use meridel_keystore::{create_state_directory, replace_public_file};
 use meridel_types::{BankId, RULES_VERSION, RuleSet};
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::Instant};
 
-use crate::Client;
+use crate::{Client, Verifier};
 
 const OWN_NODE_TIMEOUT: Duration = Duration::from_millis(500);
 const VOTER_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// From this version on, a batch signs the offset of its value date.
+const UTC_OFFSET_VERSION: u8 = 4;
+/// An empty file in the state directory. It tells a client that has not asked any node yet of that version.
+const RULES_FILE_NAME: &str = "rules-version-4";
 
 pub(crate) struct RuleVersionCache {
     /// The ledger has at least this version.
     version: AtomicU8,
     /// The last epoch for which the nodes have answered. It is locked while they are asked.
     checked_epoch: Mutex<Option<u64>>,
+    /// Before this time, no read or receipt makes the client ask.
+    retry_time: Mutex<Option<Instant>>,
 }
 
 impl RuleVersionCache {
-    pub(crate) fn new(genesis_version: u8) -> Self {
-        Self { version: genesis_version.into(), checked_epoch: Mutex::default() }
+    pub(crate) fn new(verifier: &Verifier) -> Self {
+        let has_file =
+            verifier.get_directory().is_some_and(|directory| directory.join(RULES_FILE_NAME).exists());
+        let version = verifier.get_genesis().version.max(if has_file { UTC_OFFSET_VERSION } else { 0 });
+        Self { version: version.into(), checked_epoch: Mutex::default(), retry_time: Mutex::default() }
     }
 }
 
 impl Client {
-    /// Returns the rules that the ledger is known to have: those of genesis until [`Self::refresh_rule_set`].
+    /// Returns the rules that the ledger is known to have. See [`Self::refresh_rule_set`].
     pub fn get_rule_set(&self) -> RuleSet {
         RuleSet::from_version(self.inner.rule_version.version.load(Relaxed))
     }
@@ -41,16 +53,46 @@ impl Client {
 
     /// Like [`Self::refresh_rule_set`], but returns `None` if the nodes have not answered for that epoch.
     pub async fn fetch_rule_set(&self) -> Option<RuleSet> {
-        let RuleVersionCache { version, checked_epoch } = &self.inner.rule_version;
+        let RuleVersionCache { version, checked_epoch, .. } = &self.inner.rule_version;
         if version.load(Relaxed) < RULES_VERSION {
             let (epoch, mut checked_epoch) =
                 (self.get_verifier().get_newest_epoch(), checked_epoch.lock().await);
             if *checked_epoch < Some(epoch) {
-                version.fetch_max(Box::pin(self.fetch_rules_version(epoch)).await?, Relaxed);
+                let stated_version = Box::pin(self.fetch_rules_version(epoch)).await?;
+                let known_version = version.fetch_max(stated_version, Relaxed);
                 *checked_epoch = Some(epoch);
+                if known_version < UTC_OFFSET_VERSION && stated_version >= UTC_OFFSET_VERSION {
+                    self.create_rules_file().await;
+                }
             }
         }
         Some(self.get_rule_set())
+    }
+
+    /// Called after each read and receipt, so that a program gets shared value dates without asking for them.
+    pub(crate) async fn refresh_value_date_rule(&self) {
+        let RuleVersionCache { version, retry_time, .. } = &self.inner.rule_version;
+        if version.load(Relaxed) < UTC_OFFSET_VERSION
+            && let Ok(mut retry_time) = retry_time.try_lock()
+            && *retry_time <= Some(Instant::now())
+        {
+            *retry_time = Some(Instant::now() + RETRY_INTERVAL);
+            if Box::pin(self.fetch_rule_set()).await.is_some() {
+                *retry_time = None;
+            }
+        }
+    }
+
+    /// The directory may be read-only for this process, and the next client then asks again.
+    async fn create_rules_file(&self) {
+        let Some(directory) = self.get_verifier().get_directory().map(Path::to_path_buf) else { return };
+        let create_file = move || {
+            create_state_directory(&directory)?;
+            replace_public_file(&directory.join(RULES_FILE_NAME), &[])
+        };
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(create_file).await {
+            tracing::debug!("cannot create {RULES_FILE_NAME}: {error}");
+        }
     }
 
     /// One other node must not decide, since a batch with a condition of later rules is never ordered.

@@ -1,4 +1,4 @@
-"""The verified member list in a state directory, which `meridel` and the gateway share with this package."""
+"""The verified epochs and members in a state directory, which `meridel` and the gateway share."""
 
 import contextlib
 import os
@@ -10,16 +10,19 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .codec import decode, encode
-from .errors import InvalidDataError
+from .errors import InvalidDataError, require
 from .formats import EpochLink, MemberRecord, Voter
-from .membership import EpochChain
+from .membership import EpochChain, Membership
 from .ownership import refuse_other_owner
 from .primitives import U16, U64, Hash
+from .rule_version import UTC_OFFSET_RULES_VERSION
 
 _FILE_VERSION = b"\x01"
 # A member list of this version starts with its chain id.
 _MEMBERS_FILE_VERSION = b"\x02"
 _LOCK_TIMEOUT_SECONDS = 1.0
+# It is empty, and exists once a client has seen that the ledger has that version or a later one.
+_RULES_FILE_NAME = f"rules-version-{UTC_OFFSET_RULES_VERSION}"
 
 
 @dataclass(frozen=True)
@@ -82,12 +85,14 @@ def _replace_file(path: Path, content: bytes) -> None:
         temporary_path.unlink(missing_ok=True)
 
 
-def _read_checkpoint_epoch(path: Path) -> int:
-    """Raises for a damaged checkpoint, which must not be replaced by an older one."""
-    try:
-        return decode(_Checkpoint, path.read_bytes()[1:]).epoch
-    except FileNotFoundError:
-        return 0
+def _verify_checkpoint(content: bytes, chain_id: bytes) -> int:
+    """Returns its epoch."""
+    require(content.startswith(_FILE_VERSION), "malformed", f"expected version {_FILE_VERSION[0]}")
+    checkpoint = decode(_Checkpoint, content[1:])
+    membership = Membership(chain_id, checkpoint.epoch, checkpoint.fault_bound, checkpoint.voters)
+    is_intact = (checkpoint.chain_id, checkpoint.membership_hash) == (chain_id, membership.compute_hash())
+    require(is_intact, "malformed", "it is damaged, or of another chain")
+    return checkpoint.epoch
 
 
 def _store_links(directory: Path, links: tuple[EpochLink, ...]) -> None:
@@ -107,7 +112,46 @@ class MemberFile:
     def __init__(self, state_directory: Path, chain_id: bytes) -> None:
         self._path = state_directory / chain_id.hex() / "members.bin"
         self._header, self._content = _MEMBERS_FILE_VERSION + chain_id, b""
+        self._chain_id, self._checkpoint = chain_id, (b"", 0)
+        self._checkpoint_path = self._path.with_name("epoch-checkpoint.bin")
         refuse_other_owner(self._path.parent)
+
+    def read_epoch(self) -> int:
+        """Raises for a damaged checkpoint: without it, the voters of an older epoch are trusted again."""
+        try:
+            content = self._checkpoint_path.read_bytes()
+            if content != (known := self._checkpoint)[0] or not content:
+                known = self._checkpoint = content, _verify_checkpoint(content, self._chain_id)
+        except FileNotFoundError:
+            return 0
+        except InvalidDataError as error:
+            raise InvalidDataError(error.code, f"cannot load {self._checkpoint_path}: {error}") from None
+        return known[1]
+
+    def write_epochs(self, chain: EpochChain) -> None:
+        """Does nothing if the same or a later epoch is stored."""
+        _create_directory(self._path.parent)
+        with _lock_directory(self._path.parent):
+            self._advance_checkpoint(chain, chain.get_newest().epoch)
+
+    def _advance_checkpoint(self, chain: EpochChain, epoch: int) -> bool:
+        """Returns False if a later epoch is stored. The caller holds the lock."""
+        stored_epoch = self.read_epoch()
+        if stored_epoch < epoch:
+            _store_links(self._path.parent, chain.get_links(epoch))
+            membership = chain.get_membership(epoch)
+            checkpoint = _Checkpoint(
+                self._chain_id, epoch, membership.fault_bound, membership.voters, membership.compute_hash()
+            )
+            _replace_file(self._checkpoint_path, _FILE_VERSION + encode(_Checkpoint, checkpoint))
+        return stored_epoch <= epoch
+
+    def has_utc_offset_rule(self) -> bool:
+        return self._path.with_name(_RULES_FILE_NAME).exists()
+
+    def record_utc_offset_rule(self) -> None:
+        _create_directory(self._path.parent)
+        _replace_file(self._path.with_name(_RULES_FILE_NAME), b"")
 
     def read_if_changed(self) -> MemberList | None:
         """The file only says where to connect, so an unreadable or foreign one counts as unchanged."""
@@ -126,21 +170,7 @@ class MemberFile:
         if content == self._content:
             return
         _create_directory(directory)
-        epoch, checkpoint_path = member_list.epoch, directory / "epoch-checkpoint.bin"
         with _lock_directory(directory):
-            stored_epoch = _read_checkpoint_epoch(checkpoint_path)
-            if stored_epoch > epoch:
-                return
-            if stored_epoch < epoch:
-                _store_links(directory, chain.get_links(epoch))
-                membership = chain.get_membership(epoch)
-                checkpoint = _Checkpoint(
-                    membership.chain_id,
-                    epoch,
-                    membership.fault_bound,
-                    membership.voters,
-                    membership.compute_hash(),
-                )
-                _replace_file(checkpoint_path, _FILE_VERSION + encode(_Checkpoint, checkpoint))
-            _replace_file(self._path, content)
-        self._content = content
+            if self._advance_checkpoint(chain, member_list.epoch):
+                _replace_file(self._path, content)
+                self._content = content

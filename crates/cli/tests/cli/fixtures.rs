@@ -7,7 +7,7 @@ use std::{
 };
 
 use lzma_rust2::{XzOptions, XzReader, XzWriter};
-use meridel_client::Client;
+use meridel_client::{Client, ClientConfig};
 use meridel_devnet::Devnet;
 use meridel_storage::{StoreOptions, verify_store};
 use meridel_types::{
@@ -307,6 +307,18 @@ impl StoredCluster {
         // The command has learned the upgraded rules, so its batch gives both banks a value date.
         let feed = workspace.run_json(&format!("feed {config} --cursor {position}"));
         assert!(feed["movements"][0]["value_date"].is_string(), "{feed}");
+        // So does a library's: at once with that state directory, and after its first read without one.
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut config = ClientConfig::read(&workspace.get_path("banks/B001ZZT0/client.toml")).unwrap();
+            let open_client = |config: &ClientConfig| {
+                Client::new(config.load_options(config.load_verifier().unwrap()).unwrap()).unwrap()
+            };
+            assert_eq!(open_client(&config).find_utc_offset_minutes(0), Some(0));
+            config.state_directory = None;
+            let client = open_client(&config).with_timeout(READY_TIMEOUT);
+            client.get_status().await.unwrap();
+            assert_eq!(client.find_utc_offset_minutes(0), Some(0));
+        });
 
         let expected_outcomes = match self.outage_ms {
             SHORT_OUTAGE_MS => ["duplicate_uetr", "atomic_batch_rejected"],
