@@ -71,6 +71,7 @@ Each file records one design decision: the problem, every option with its number
 - [The store of the gateway's journal](gateway-store.md)
 - [Signing without a fresh read](gateway-reads.md)
 - [Waiting transfers in the gateway and the clients](queue-at-the-gateway.md)
+- [What stops a payment](payment-identity.md)
 - [Delivered messages](delivered-messages.md)
 - [Returns](payment-returns.md)
 - [Proofs of a balance](balance-proofs.md)

@@ -8,7 +8,7 @@ use meridel_types::{BankId, Batch, BatchStatus, Genesis, Hash, TradeTerms, Trans
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    cancellation::RecordSender,
+    cancellation::{Record, RecordSender},
     driver::{Driver, HaltError},
     message::{Message, Priority},
 };
@@ -123,15 +123,27 @@ impl Driver {
                 sleep(RESOLUTION_POLL_INTERVAL).await;
                 continue;
             };
+            self.journal.record_cancellation_request(position, read.ledger.time_ms).await?;
+            // The end of a transfer frees its UETR for a copy that was signed in ignorance of its batch.
+            let withdrawal = Some(Record::from_revocation(position + 1).withdrawal);
             let batch = self.client.build_queue_cancellation(position, read.ledger.time_ms);
+            let batch = Batch { withdrawal, ..batch }.with_cancelled_position(position);
             // One that has expired marks nothing.
             marked_positions.extend(sender.send_record(batch).await?.entry.find_outcomes().map(|_| position));
         }
-        let Some(position) = self.journal.find_cancelled_position(batch_id.into()).await? else {
-            return Ok(None);
-        };
+        let mut positions = self.journal.list_positions_since_cancellation(batch_id.into()).await?;
+        let Some(cancelled_position) = positions.pop() else { return Ok(None) };
+        for position in positions {
+            if self.fetch_status(position).await?.count_outcomes().count_unrejected() > 0 {
+                return Ok(None);
+            }
+        }
+        self.fetch_status(cancelled_position).await.map(Some)
+    }
+
+    async fn fetch_status(&self, position: u64) -> Result<BatchStatus> {
         let mut status = self.client.get_committed_receipt(position).await?.into();
         self.journal.update_status(&mut status).await?;
-        Ok(Some(status))
+        Ok(status)
     }
 }

@@ -96,6 +96,11 @@ impl PaymentResult {
         self.get_receipt().is_some_and(|receipt| !is_conflict(&receipt.entry))
     }
 
+    /// Whether it is an entry of which no transfer has settled or waits.
+    pub(crate) fn is_wholly_rejected(&self) -> bool {
+        matches!(self, Self::Ordered(status) if status.count_outcomes().count_unrejected() == 0)
+    }
+
     pub(crate) fn has_rejected_transfer(&self) -> bool {
         let unrejected_count = self.count_outcomes().count_unrejected();
         let batch = self.get_receipt().map(|receipt| receipt.entry.as_batch());

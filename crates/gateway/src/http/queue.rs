@@ -57,7 +57,7 @@ pub(super) async fn cancel_payment(
     });
     if !can_wait
         && driver.journal.list_waiting_positions(batch_id.into()).await?.is_empty()
-        && driver.journal.find_cancelled_position(batch_id.into()).await?.is_none()
+        && driver.journal.list_positions_since_cancellation(batch_id.into()).await?.is_empty()
     {
         return Ok(None);
     }
@@ -80,6 +80,7 @@ pub(super) async fn cancel_payment(
         let original = OriginalMessage::from_batch(&batch);
         Arc::new(Payment::from_message(batch, original, SettlementWindow::default()))
     });
+    submitter.confirm_copy_withdrawals(&payment).await;
     let mut result = PaymentResult::Ordered(status);
     let content = driver.build_report(&payment, &mut result).await?;
     Ok(Some(Report::from_result(&result, content)))

@@ -69,7 +69,7 @@ pub(super) fn get_deletion_ms(payment: &Payment) -> u64 {
     payment.batch.get_window_ms().end + RETENTION_MS
 }
 
-fn read_next_sequence(records: Records) -> Result<u64> {
+pub(super) fn read_next_sequence(records: Records) -> Result<u64> {
     Ok(records.find_value(&Table::NextSequence.build_key(&[]))?.unwrap_or(0))
 }
 

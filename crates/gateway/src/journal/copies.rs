@@ -9,6 +9,7 @@ use super::{
     Journal,
     checks::{Verdict, convert_classification},
     history::record_entries,
+    identification::find_bound_id,
     known::{IdClaim, KnownReader, OrderedCopy},
     own_entries::RangeReader,
     pending::{Pending, is_pending_and},
@@ -90,12 +91,7 @@ impl Journal {
     ) -> Result<Option<Verdict>, Error> {
         let find = move |records: Records| {
             record_entries(records, &entries)?;
-            let mut reader = KnownReader::new(records, ledger_time_ms);
-            reader.own_sequences =
-                reader.list_open_copies(&message)?.iter().map(|copy| copy.sequence).collect();
-            let verdict =
-                convert_classification(classify_message(&message, &reader.read_known(&message, true)?));
-            Ok(verdict.filter(|verdict| !matches!(verdict, Verdict::Wait(_))))
+            find_earlier_use(records, &message, ledger_time_ms)
         };
         self.database.run_operation(find).await
     }
@@ -110,7 +106,17 @@ impl Journal {
         if entries.is_empty() {
             return Ok(None);
         }
-        Ok(self.find_earlier_use(payment.compute_identity(), Some(ledger.time_ms), entries).await?)
+        let payment = payment.clone();
+        let find = move |records: Records| {
+            record_entries(records, &entries)?;
+            let mut message = payment.compute_identity();
+            // Only these entries show the generated id under which it was ordered.
+            if payment.original.has_generated_id {
+                message.batch_id = find_bound_id(records, &payment, &message)?.unwrap_or(message.batch_id);
+            }
+            find_earlier_use(records, &message, Some(ledger.time_ms))
+        };
+        Ok(self.database.run_operation(find).await?)
     }
 
     /// Returns the related entries in the date window of a payment that is older than the index. That takes long.
@@ -163,4 +169,15 @@ impl Journal {
         }
         Ok(related)
     }
+}
+
+fn find_earlier_use(
+    records: Records,
+    message: &Identity,
+    ledger_time_ms: Option<u64>,
+) -> Result<Option<Verdict>> {
+    let mut reader = KnownReader::new(records, ledger_time_ms);
+    reader.own_sequences = reader.list_open_copies(message)?.iter().map(|copy| copy.sequence).collect();
+    let verdict = convert_classification(classify_message(message, &reader.read_known(message, true)?));
+    Ok(verdict.filter(|verdict| !matches!(verdict, Verdict::Wait(_))))
 }

@@ -47,6 +47,13 @@ pub(crate) struct OrderedCopy {
     pub waiting_count: usize,
 }
 
+impl OrderedCopy {
+    /// Whether a transfer has settled or waits.
+    pub fn is_paid(&self) -> bool {
+        self.settled_count + self.waiting_count > 0
+    }
+}
+
 /// A claim on the batch id of a message.
 pub(super) struct IdClaim {
     pub sequence: u64,

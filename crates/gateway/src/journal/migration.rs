@@ -2,6 +2,7 @@
 //! no claims. The index of the history is read again, since neither held the content of each transfer.
 //! Version 3 kept a withdrawal only as a result, and the usage of a token only for one day.
 //! Version 4 stored no requests, so nothing shows that its pending payments were read correctly.
+//! Version 5 applied a withdrawal neither to the copies of its payment, nor to a leg without its terms.
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
@@ -11,15 +12,19 @@ use rusqlite::Row;
 
 use super::{
     claims::{Claim, get_deletion_ms, insert_claim, prepare_claim},
+    ended_transfers::{advance_ending_sequence, record_withdrawn_transfers},
     index::record_transaction_ids,
     keys::{Table, get_final_number},
     lost_signatures::mark_lost_signatures,
-    payments::{StoredPayment, insert_payment, load_payment, record_result},
+    own_withdrawals::record_own_withdrawal,
+    payments::{
+        StoredPayment, insert_payment, list_payments, load_payment, read_result_time_ms, record_result,
+    },
     pending::{Decision, Event, Expiry, apply_event, apply_to_all, is_pending},
     records::Records,
     signatures::{SignedCopies, record_signature},
     token_usage::store_usage,
-    withdrawals::{mark_uncancelled_withdrawals, record_unpublished_withdrawal},
+    withdrawals::{list_all_withdrawn_ids, mark_uncancelled_withdrawals, record_unpublished_withdrawal},
 };
 use crate::{
     classification::Duplicate,
@@ -37,6 +42,19 @@ enum OldResult {
     NeverOrdered,
     /// The transfer index, the UETR, and the batch id and position of the other batch.
     Duplicates(Vec<(usize, Uetr, String, Option<u64>)>),
+}
+
+/// Runs after [`migrate_version_4`], in its transaction.
+pub(super) fn migrate_version_5(records: Records) -> Result<()> {
+    for batch_id in list_all_withdrawn_ids(records)? {
+        for stored in list_payments(records, &batch_id)?.iter().filter(|stored| stored.is_withdrawn()) {
+            let time_ms = read_result_time_ms(records, &stored.payment.batch.batch_id)?;
+            // The position is unknown, and no later check precedes it.
+            record_withdrawn_transfers(records, stored.sequence, &stored.payment, 0, time_ms)?;
+            record_own_withdrawal(records, &stored.payment)?;
+        }
+    }
+    advance_ending_sequence(records).map(drop)
 }
 
 /// Runs after the conversion of any earlier version, in its transaction.
@@ -216,4 +234,63 @@ fn convert_result(batch: &Batch, result: OldResult) -> Result<PaymentResult> {
             Refusal::from_duplicates(duplicates.into_iter().filter_map(convert).collect())
         }
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use meridel_iso20022::OriginalMessage;
+    use meridel_types::{TradeTerms, testing::TestConsortium};
+
+    use super::*;
+    use crate::{
+        journal::{
+            ended_transfers::find_ended_repetition, pending::remove_pending, records::run_with_records,
+            withdrawals::is_withdrawn,
+        },
+        message::Origin,
+    };
+
+    fn build_leg(batch_id: &str, accepted_at_ms: u64) -> Payment {
+        let mut batch = TestConsortium::new(4, 1).build_batch(0, batch_id, &[(1, 5)]);
+        batch.transfers[0].uetr = Some("00000000-0000-4000-8000-000000000001".parse().unwrap());
+        let receive_currency = "USD".parse().unwrap();
+        batch.trade =
+            Some(Box::new(TradeTerms { trade_id: "FX".into(), receive_currency, receive_amount: 6 }));
+        let origin = Some(Origin { token: String::new(), accepted_at_ms, is_charged: false });
+        let original = OriginalMessage::from_batch(&batch);
+        Payment { origin, ..Payment::from_message(batch, original, SettlementWindow::default()) }
+    }
+
+    #[test]
+    fn withdrawal_of_version_5_covers_its_leg_without_terms_and_its_earlier_copies() {
+        run_with_records(|records| {
+            let payments =
+                [("leg", 10), ("copy", 20), ("afterwards", 40)].map(|(id, time_ms)| build_leg(id, time_ms));
+            for payment in &payments {
+                insert_payment(records, payment, &payment.compute_identity(), None).unwrap();
+            }
+            record_unpublished_withdrawal(records, &payments[0]).unwrap();
+            // Version 5 stored only the result, here with the ledger time 30.
+            let refusal = serde_json::to_vec(&Refusal::from_withdrawal()).unwrap();
+            records.put_value(&Table::Results.build_id_key("leg", b"leg"), &(30u64, 1u8, refusal)).unwrap();
+            remove_pending(records, 0).unwrap();
+            let outright = payments[0].find_form_without_terms().unwrap();
+            let list_stopped = || {
+                let is_ended = |sequence: u64| {
+                    let copy = &payments[sequence as usize];
+                    find_ended_repetition(records, copy, &copy.compute_identity(), Some(sequence))
+                        .unwrap()
+                        .is_some()
+                };
+                [
+                    is_withdrawn(records, &outright, &outright.compute_identity()).unwrap(),
+                    is_ended(1),
+                    is_ended(2),
+                ]
+            };
+            assert_eq!(list_stopped(), [false; 3]);
+            migrate_version_5(records).unwrap();
+            assert_eq!(list_stopped(), [true, true, false]);
+        });
+    }
 }

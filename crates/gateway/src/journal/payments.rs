@@ -14,6 +14,7 @@ use super::{
     claims::{allocate_sequence, insert_claim, prepare_claim, remove_claim},
     index::{PreparedEntry, record_transaction_ids},
     keys::Table,
+    own_withdrawals::record_own_withdrawal,
     pending::{
         Event, Expiry, Pending, apply_event, is_pending, list_pending, list_pending_range, remove_pending,
     },
@@ -27,7 +28,7 @@ use super::{
 use crate::{
     identity::{Identity, SimilarPolicy},
     message::{Delivery, Origin, Payment, Priority},
-    result::PaymentResult,
+    result::{PaymentResult, Refusal},
 };
 
 /// Pruning reads each result, which has every transfer.
@@ -334,6 +335,9 @@ fn store_result(
     if !result.holds_batch_id() {
         remove_claim(records, payment, sequence)?;
     }
+    if matches!(result, PaymentResult::Refused(Refusal { reason: Reason::Withdrawn, .. })) {
+        record_own_withdrawal(records, payment)?;
+    }
     if result.has_rejected_transfer() {
         refund_token(records, payment, result.get_receipt())?;
     }
@@ -367,6 +371,12 @@ pub(super) fn finish_queued_payment(records: Records, stored: &StoredPayment) ->
     let time_ms = status.list_statuses().max_by_key(|status| status.position).map_or(0, |last| last.time_ms);
     store_final_result(records, &stored.payment.batch.batch_id, &encode_result(result, time_ms))
         .map(|()| true)
+}
+
+/// Returns the ledger time of the result of a finished payment.
+pub(super) fn read_result_time_ms(records: Records, batch_id: &str) -> Result<u64> {
+    let result: Option<(u64, Encoded)> = records.find_value(&build_key(Table::Results, batch_id))?;
+    Ok(result.context("a result is missing")?.0)
 }
 
 /// Returns the size of its result.

@@ -19,7 +19,7 @@ use crate::{fixture::*, proxy::start_proxy};
 
 /// Returns the batch that a gateway signs for `payment`, which stays pending in its journal. A copy of
 /// the cluster orders the batch, and is then discarded. The nodes are stopped afterwards.
-fn capture_signed_batch(cluster: &Cluster, payment: &Value) -> SignedBatch {
+pub fn capture_signed_batch(cluster: &Cluster, payment: &Value) -> SignedBatch {
     let gateway = cluster.start_gateway(0);
     cluster.devnet.stop_all().unwrap();
     assert_eq!(gateway.post_json("wait_ms=0", payment).status, 202);
@@ -45,7 +45,7 @@ fn capture_signed_batch(cluster: &Cluster, payment: &Value) -> SignedBatch {
     batch
 }
 
-fn assert_stale(cluster: &Cluster, batch: &SignedBatch) {
+pub fn assert_stale(cluster: &Cluster, batch: &SignedBatch) {
     let (client, runtime) = (cluster.open_client(1), tokio::runtime::Runtime::new().unwrap());
     let result = runtime.block_on(client.submit_batch(batch)).map(|receipt| receipt.entry.body);
     assert_eq!(result.map_err(|error| error.get_code()), Err(Some(ErrorCode::StaleHistoryCheck)));
@@ -182,9 +182,9 @@ fn revoked_chain_is_signed_again_as_a_whole_beside_a_cut_off_node() {
     assert!(head_count < PAYMENT_COUNT / 10, "{head_count} payments had none in flight before them");
 }
 
-/// The payment's own entry shows that no delayed copy of it can settle. It pays nothing, although funds have arrived.
+/// A revocation shows that no delayed copy of the payment can settle. It pays nothing, although funds have arrived.
 #[apply(register_test!)]
-fn rejection_of_another_spelling_is_final_only_for_an_unsigned_payment() {
+fn rejection_of_another_spelling_is_final_once_the_signed_copies_are_revoked() {
     let cluster = Cluster::start_at_noon();
     let change_allowance =
         |daily_bytes| cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes });
@@ -202,12 +202,48 @@ fn rejection_of_another_spelling_is_final_only_for_an_unsigned_payment() {
     let mut credit = build_json("credit", &[(0, 1)]);
     credit["transfers"][0]["creditor"] = "B001ZZT0".into();
     assert_eq!(cluster.start_gateway(1).post_json("", &credit).to_json()["status"], "settled");
-    let gateway = cluster.start_gateway(0);
-    for (batch_id, expected) in [("0042", "0042"), ("0043", "43")] {
+    let (ledger_size, gateway) = (cluster.get_ledger_size(), cluster.start_gateway(0));
+    for (batch_id, expected) in [("0042", "42"), ("0043", "43")] {
         let report = gateway.post_json("wait_ms=90000", &build_json(batch_id, &transfers)).to_json();
         assert_eq!(report["status"], "rejected");
         let answer = gateway.get_path(&format!("/v1/payments/{batch_id}/receipt"));
         let ReceiptFile { receipt, .. } = serde_json::from_str(&answer.text).unwrap();
         assert_eq!(receipt.entry.as_batch().unwrap().batch_id, expected);
+        assert_eq!(cluster.get_ledger_size(), ledger_size + 1, "only the signed payment needs a revocation");
+    }
+}
+
+/// The gateway must not sign its batch again with a check that has the other spelling.
+#[apply(register_test!)]
+fn signed_payment_is_a_conflict_once_a_correction_has_another_spelling_of_its_id() {
+    let cluster = Cluster::start_at_noon();
+    let change_allowance =
+        |daily_bytes| cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes });
+    let original = build_json("0042", &[(0, 500)]);
+    change_allowance(0);
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| gateway.post_json("wait_ms=100", &original).text.contains("allowance"));
+    drop(gateway);
+    change_allowance(1 << 20);
+    cluster.submit_batch(cluster.build_batch("42", &[(0, 700)]));
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("wait_ms=90000", &original).to_error(), (409, "duplicate_message".into()));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 700);
+}
+
+/// A library's batch has no history check, so the ledger orders it beside the gateway's rejected spelling.
+#[apply(register_test!)]
+fn rejected_payment_has_the_result_of_another_spelling_that_has_settled() {
+    let cluster = crate::queue::start_unfunded();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("", &build_json("0042", &[(1, 500)])).to_json()["status"], "rejected");
+    crate::queue::fund_bank(&cluster, 500);
+    let position = cluster.submit_batch(cluster.build_batch("42", &[(1, 500)])).position;
+    // Its rejection makes the gateway scan the history.
+    assert_eq!(gateway.post_json("", &build_json("later", &[(2, 1)])).to_json()["status"], "rejected");
+    for batch_id in ["42", "0042"] {
+        let report = gateway.post_json("", &build_json(batch_id, &[(1, 500)])).to_json();
+        assert_eq!((&report["status"], &report["position"]), (&json!("settled"), &json!(position)));
+        assert_eq!(gateway.wait_for_position(batch_id), position);
     }
 }

@@ -33,6 +33,7 @@ mod returns;
 mod reused_reads;
 mod rollbacks;
 mod similar_payments;
+mod stopped_payments;
 mod times;
 mod timing;
 mod tokens;

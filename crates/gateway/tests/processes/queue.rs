@@ -10,10 +10,10 @@ use serde_json::{Value, json};
 
 use crate::fixture::*;
 
-const QUEUE: &str = "queue=true&wait_ms=0";
-const EURO_LEG: &str = "trade_id=FX-1&receive_currency=USD&receive_amount=110";
+pub const QUEUE: &str = "queue=true&wait_ms=0";
+pub const EURO_LEG: &str = "trade_id=FX-1&receive_currency=USD&receive_amount=110";
 
-fn fund_bank(cluster: &Cluster, cents: i64) {
+pub fn fund_bank(cluster: &Cluster, cents: i64) {
     cluster.pass_motion(MotionAction::Fund {
         bank: BankId::from_devnet_index(0),
         currency: get_euro(),
@@ -21,7 +21,7 @@ fn fund_bank(cluster: &Cluster, cents: i64) {
     });
 }
 
-fn start_unfunded() -> Cluster {
+pub fn start_unfunded() -> Cluster {
     let cluster = Cluster::start_at_noon();
     fund_bank(&cluster, -OPENING_BALANCE);
     cluster
@@ -32,14 +32,14 @@ fn get_report(gateway: &Caller, batch_id: &str) -> Value {
 }
 
 /// Returns the HTTP status and the codes of the final pacs.002.
-fn wait_for_codes(gateway: &Caller, batch_id: &str) -> (u16, String) {
+pub fn wait_for_codes(gateway: &Caller, batch_id: &str) -> (u16, String) {
     let answer = gateway.get_path(&format!("/v1/payments/{batch_id}?format=pacs002&wait_ms=90000"));
     (answer.status, answer.list_codes().join(" "))
 }
 
 /// Returns the position of the payment, once it is ordered and waits.
 #[track_caller]
-fn wait_until_queued(gateway: &Caller, batch_id: &str) -> u64 {
+pub fn wait_until_queued(gateway: &Caller, batch_id: &str) -> u64 {
     wait_until(|| get_report(gateway, batch_id)["position"].is_u64());
     let answer = gateway.get_path(&format!("/v1/payments/{batch_id}"));
     let report = answer.to_json();
@@ -54,7 +54,7 @@ fn queue_message(gateway: &Caller, batch_id: &str, message: &str) -> u64 {
 }
 
 #[track_caller]
-fn assert_behind_waiting(gateway: &Caller, batch_id: &str, message: &str) {
+pub fn assert_behind_waiting(gateway: &Caller, batch_id: &str, message: &str) {
     assert_eq!(gateway.post_xml("wait_ms=0", message).status, 202);
     wait_until(|| {
         let report = get_report(gateway, batch_id);
@@ -72,7 +72,7 @@ fn list_waiting(gateway: &Caller) -> Value {
     list_field(gateway, "/v1/queue", "transfers", "batch_id")
 }
 
-fn build_single(message_id: &str, uetr_number: u64, euros: u64) -> String {
+pub fn build_single(message_id: &str, uetr_number: u64, euros: u64) -> String {
     build_pacs("pacs.009", message_id, &[(uetr_number, euros)])
 }
 
@@ -158,9 +158,9 @@ fn new_journal_holds_a_copy_of_a_waiting_transfer_and_learns_each_end_from_the_h
     assert_behind_waiting(&gateway, "copy-2", &build_message("copy-2", 2));
     let similar = build_message("similar", 3).replace("E&amp;3", "OTHER");
     assert_eq!(gateway.post_xml("", &similar).list_codes(), ["DU03"]);
-    // The journal has no payment with this id. Its copy is then signed, and lacks funds.
+    // The journal has no payment with this id. The cancellation ends its copy too.
     assert_eq!(gateway.withdraw_payment("second").status, 200);
-    assert_eq!(wait_for_codes(&gateway, "copy-2"), (200, "AM04".into()));
+    assert_eq!(wait_for_codes(&gateway, "copy-2"), (422, "DS02".into()));
     assert_eq!(gateway.post_xml("queue=true", &build_message("second", 2)).list_codes(), ["DS02"]);
 
     fund_bank(&cluster, 9000);
@@ -401,7 +401,7 @@ fn signed_payment_is_not_rejected_while_a_copy_with_another_spelling_waits() {
     let position = cluster.submit_batch(copy).position;
     let gateway = cluster.start_gateway(0);
     assert_eq!(wait_until_queued(&gateway, "007"), position);
-    assert_eq!(cluster.get_ledger_size(), position + 2, "an expired copy takes the signed spelling");
+    assert_eq!(cluster.get_ledger_size(), position + 2, "one entry revokes the signed spelling");
     fund_bank(&cluster, 100);
     assert_eq!(wait_for_codes(&gateway, "007"), (200, "ACSC".into()));
     assert_eq!(gateway.get_euro_balance(), 90);

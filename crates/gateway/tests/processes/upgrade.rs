@@ -238,7 +238,7 @@ fn journal_is_not_converted_under_a_running_gateway() {
     assert_eq!(read_version(), Ok(1));
     lock.unlock().unwrap();
     open_as_submit().unwrap();
-    assert_eq!(read_version(), Ok(5));
+    assert_eq!(read_version(), Ok(6));
 }
 
 #[apply(register_test!)]

@@ -1,0 +1,244 @@
+//! A withdrawal or a cancellation ends every copy of its transfers that was accepted before its entry. For such a
+//! message, the ended transfers count as if they were still open. See journal/payment-identity.md.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
+use meridel_types::{Entry, Error, Outcome, encode, normalize_batch_id};
+
+use super::{
+    Journal, StoredPayment,
+    claims::{get_deletion_ms, read_next_sequence},
+    index::list_unpaid_transfers,
+    keys::{Table, get_final_number},
+    legs::has_other_leg,
+    payments::read_payment,
+    pending::{Decision, Event, apply_event, find_pending},
+    records::{PreparedRecords, Records},
+    retention::{RETENTION_MS, put_until, schedule_deletion},
+    signatures::find_signed_ledger_size,
+};
+use crate::{
+    classification::{Known, KnownTransfer, Repetition, Status, find_repetition},
+    identity::{Identity, TransferKey, compute_signed_hash},
+    message::Payment,
+};
+
+/// The entry that has ended a transfer unpaid, and what it shows about the messages that preceded it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Ending {
+    position: u64,
+    time_ms: u64,
+    /// The earliest time of the ended payment.
+    earliest_ms: u64,
+    /// From the first claim after a withdrawn payment, to the journal's next one when it indexed the entry.
+    sequences: Range<u64>,
+    /// Whether this journal has requested the entry, so that no client had its confirmation before the scan.
+    is_requested: bool,
+}
+
+/// When a message was accepted.
+struct Acceptance {
+    /// That of its first claim.
+    sequence: Option<u64>,
+    /// The ledger size of a fresh read that followed it.
+    ledger_size: Option<u64>,
+    /// The gateway's estimate of ledger time.
+    time_ms: Option<u64>,
+}
+
+impl Ending {
+    fn covers_copy(&self, acceptance: &Acceptance, earliest_ms: u64) -> bool {
+        let &Acceptance { sequence, ledger_size, time_ms } = acceptance;
+        // The estimate decides only about another client's entry, for a message that no earlier check has seen.
+        let is_before = ledger_size.is_some_and(|size| size <= self.position)
+            || (sequence.is_some_and(|sequence| sequence < self.sequences.end)
+                && (self.is_requested || time_ms.is_some_and(|time_ms| time_ms <= self.time_ms)));
+        is_before
+            && sequence.is_none_or(|sequence| sequence >= self.sequences.start)
+            && earliest_ms.max(self.time_ms) == self.earliest_ms.max(self.time_ms)
+    }
+}
+
+impl Journal {
+    /// Call it before the cancellation of the batch at `position` is sent. `time_ms` is from a fresh read.
+    pub(crate) async fn record_cancellation_request(&self, position: u64, time_ms: u64) -> Result<(), Error> {
+        let record = move |records: Records| {
+            let key = Table::CancellationRequests.build_number_key(position, &[]);
+            records.put_value(&key, &())?;
+            schedule_deletion(records, Table::DelayedDeletions, time_ms + RETENTION_MS, &[key])
+        };
+        self.database.run_operation(record).await
+    }
+
+    /// Decides the withdrawal of each pending payment that the end of `original` has ended, as its next check
+    /// would, and returns those payments.
+    pub(crate) async fn withdraw_copies(&self, original: &Payment) -> Result<Vec<StoredPayment>, Error> {
+        let keys = original.compute_identity().transfers.into_iter().map(|(key, _)| key);
+        let identifiers = HashSet::from_iter(keys.flat_map(|key| key.list_related_identifiers()));
+        let withdraw = move |records: Records| {
+            let (mut sequences, mut copies) = (BTreeSet::new(), Vec::new());
+            for identifier in identifiers {
+                let prefix = Table::ClaimedTransfers.build_key(&[&encode(&identifier)]);
+                let claims = records.list_prefix::<TransferKey>(&prefix)?;
+                sequences.extend(claims.iter().map(|(key, _)| get_final_number(key)));
+            }
+            for sequence in sequences {
+                let Some(pending) = find_pending(records, sequence)? else { continue };
+                let stored = read_payment(records, &pending.batch_id)?;
+                if is_ended_copy(records, sequence, &stored.payment)? {
+                    apply_event(records, sequence, Event::Decide(Decision::Withdrawal))?;
+                    copies.push(stored);
+                }
+            }
+            Ok(copies)
+        };
+        self.database.run_operation(withdraw).await
+    }
+}
+
+fn build_hold_key(payment: &Payment, message: &Identity) -> Vec<u8> {
+    let stated_times = message.content.as_ref().and_then(|content| content.stated_times);
+    Table::FirstHolds.build_key(&[&compute_signed_hash(&payment.batch).0, &encode(&stated_times)])
+}
+
+/// Returns the ledger size of the first check that has held the message.
+pub(super) fn find_first_hold(
+    records: Records,
+    payment: &Payment,
+    message: &Identity,
+) -> Result<Option<u64>> {
+    records.find_value(&build_hold_key(payment, message))
+}
+
+/// `ledger_size` is from a fresh read.
+pub(super) fn record_hold(
+    records: Records,
+    payment: &Payment,
+    message: &Identity,
+    ledger_size: u64,
+) -> Result<()> {
+    let key = build_hold_key(payment, message);
+    if records.find_value_length(&key)?.is_none() {
+        records.put_value(&key, &ledger_size)?;
+        schedule_deletion(records, Table::DelayedDeletions, get_deletion_ms(payment), &[key])?;
+    }
+    Ok(())
+}
+
+/// Makes the checks of all present claims search for ended transfers. Returns the next sequence number.
+pub(super) fn advance_ending_sequence(records: Records) -> Result<u64> {
+    let sequence = read_next_sequence(records)?;
+    records.put_value(&Table::EndingSequence.build_key(&[]), &sequence).map(|()| sequence)
+}
+
+/// Adds the record of the resolution at `position` to `prepared`, if that has ended a transfer unpaid.
+pub(super) fn add_resolution_ending(
+    records: Records,
+    prepared: &mut PreparedRecords,
+    position: u64,
+    entry: &Entry,
+) -> Result<()> {
+    if entry.get_resolved_transfers().iter().any(|queued| !queued.outcome.is_settled()) {
+        let key = Table::ResolutionSequences.build_number_key(position, &[]);
+        prepared.add_record(&key, &advance_ending_sequence(records)?);
+    }
+    Ok(())
+}
+
+/// Records that the entry at `position` has withdrawn the gateway's payment `sequence`.
+pub(super) fn record_withdrawn_transfers(
+    records: Records,
+    sequence: u64,
+    payment: &Payment,
+    position: u64,
+    time_ms: u64,
+) -> Result<()> {
+    // The withdrawal of a copy follows that of its original, and must not end a correction between the two.
+    if is_ended_copy(records, sequence, payment)? {
+        return Ok(());
+    }
+    let ending = Ending {
+        position,
+        time_ms,
+        earliest_ms: payment.window.get_earliest_ms(),
+        sequences: sequence + 1..advance_ending_sequence(records)?,
+        is_requested: find_pending(records, sequence)?
+            .is_some_and(|pending| pending.has_withdrawal_request()),
+    };
+    let mut prepared = PreparedRecords::default();
+    for (index, (key, _)) in (0u32..).zip(&payment.compute_identity().transfers) {
+        for identifier in key.list_identifiers() {
+            let record_key = Table::WithdrawnKeys.build_key(&[&encode(&identifier), &index.to_be_bytes()]);
+            prepared.add_record(&record_key, &(&ending, &payment.batch.batch_id, key));
+        }
+    }
+    put_until(records, Table::DelayedDeletions, get_deletion_ms(payment), &prepared, &sequence.to_be_bytes())
+}
+
+fn is_ended_copy(records: Records, sequence: u64, payment: &Payment) -> Result<bool> {
+    let repetition = find_ended_repetition(records, payment, &payment.compute_identity(), Some(sequence))?;
+    Ok(matches!(repetition, Some(Repetition::Copy)))
+}
+
+/// Returns how `message` repeats a transfer that has ended since its acceptance. `sequence` is that of its first claim.
+pub(super) fn find_ended_repetition(
+    records: Records,
+    payment: &Payment,
+    message: &Identity,
+    sequence: Option<u64>,
+) -> Result<Option<Repetition>> {
+    // This is the only search for nearly every payment.
+    if sequence >= Some(records.find_value(&Table::EndingSequence.build_key(&[]))?.unwrap_or(0))
+        && payment.origin.is_some()
+    {
+        return Ok(None);
+    }
+    let signed_size = find_signed_ledger_size(records, compute_signed_hash(&payment.batch))?;
+    let acceptance = Acceptance {
+        sequence,
+        ledger_size: find_first_hold(records, payment, message)?.into_iter().chain(signed_size).min(),
+        time_ms: payment.origin.as_ref().map(|origin| origin.accepted_at_ms),
+    };
+    if sequence.is_none() && acceptance.ledger_size.is_none() {
+        return Ok(None);
+    }
+    let mut known = Known::default();
+    let identifiers = message.transfers.iter().flat_map(|(key, _)| key.list_related_identifiers());
+    for identifier in HashSet::from_iter(identifiers) {
+        let withdrawn = records.list_prefix(&Table::WithdrawnKeys.build_key(&[&encode(&identifier)]))?;
+        let mut ended: Vec<(Ending, String, TransferKey)> =
+            withdrawn.into_iter().map(|(_, value)| value).collect();
+        for (settlement, status) in list_unpaid_transfers(records, identifier)? {
+            // A leg stops the copies with other terms however it has ended, since they would have been refused.
+            if has_other_leg(records, &settlement.batch_id, message.trade.as_deref())? {
+                known.other_leg_ids.push(settlement.batch_id.clone());
+            } else if status.outcome != Outcome::Cancelled {
+                continue;
+            }
+            let end =
+                records.find_value(&Table::ResolutionSequences.build_number_key(status.position, &[]))?;
+            let request_key = Table::CancellationRequests.build_number_key(settlement.position, &[]);
+            let ending = Ending {
+                position: status.position,
+                time_ms: status.time_ms,
+                earliest_ms: 0,
+                // Version 5 of the journal stored none.
+                sequences: 0..end.unwrap_or(u64::MAX),
+                is_requested: records.find_value_length(&request_key)?.is_some(),
+            };
+            ended.push((ending, settlement.batch_id, settlement.key));
+        }
+        for (ending, batch_id, key) in ended {
+            if ending.covers_copy(&acceptance, payment.window.get_earliest_ms())
+                && normalize_batch_id(&batch_id) != normalize_batch_id(&message.batch_id)
+            {
+                let status = Status::Open { sequence: None, is_held: false };
+                known.transfers.entry(identifier).or_default().push(KnownTransfer { batch_id, key, status });
+            }
+        }
+    }
+    Ok(find_repetition(message, &known))
+}

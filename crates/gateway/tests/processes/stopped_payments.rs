@@ -1,0 +1,296 @@
+//! A withdrawn or cancelled payment stays unpaid: without its parameters, under a generated id, and through a copy.
+
+use std::fs;
+
+use meridel_keystore::{KeyFile, get_key_path};
+use meridel_types::{
+    BankId, Batch, CancelledBatch, ErrorCode, KeyRole, MotionAction, Priority, ProvenKey, Receipt,
+    SignatureScheme,
+};
+
+use crate::{
+    delayed_copies::{assert_stale, capture_signed_batch},
+    failover::start_second_site,
+    fixture::*,
+    queue::*,
+};
+
+fn queue_with_library(cluster: &Cluster, batch_id: &str, uetr_number: u64, cents: u64) -> Receipt {
+    let batch = cluster.build_batch(batch_id, &[(uetr_number, cents)]);
+    cluster.submit_batch(Batch { queue: Some(Priority::Normal), ..batch })
+}
+
+fn cancel_with_library(cluster: &Cluster, receipt: Receipt) {
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    assert!(runtime.block_on(client.cancel_queued_transfers(receipt)).unwrap().is_final());
+}
+
+/// Returns the batch id in the answer.
+#[track_caller]
+fn post_pending(gateway: &Caller, query: &str, message: &str) -> String {
+    let answer = gateway.post_xml(&format!("{query}&format=json&wait_ms=0"), message);
+    assert_eq!(answer.status, 202, "{answer:?}");
+    answer.to_json()["batch_id"].as_str().unwrap().into()
+}
+
+/// Queues `message` under its second generated id, and cancels it. The first one is free again afterwards.
+fn cancel_under_second_id(gateway: &Caller, query: &str, message: &str) {
+    let held = add_elements(&message.replace("B002ZZT0", "B003ZZT0"), &format_value_date(1));
+    let first_id = post_pending(gateway, "atomic=false", &held);
+    let second_id = post_pending(gateway, query, message);
+    assert_ne!(first_id, second_id);
+    wait_until_queued(gateway, &second_id);
+    assert_eq!([first_id, second_id].map(|batch_id| gateway.confirm_withdrawal(&batch_id)), [200; 2]);
+}
+
+#[apply(register_test!)]
+fn withdrawn_message_stays_unpaid_without_its_terms_or_atomic() {
+    let mut cluster = Cluster::start_at_noon();
+    let mut gateway = cluster.start_gateway(0);
+    let cases = [
+        (EURO_LEG, build_dated("leg", 1, 10, 1)),
+        (EURO_LEG, build_dated("NONREF", 2, 10, 1)),
+        ("atomic=true", build_dated("atomic", 3, 10, 1)),
+        ("atomic=false", build_dated("NONREF", 4, 10, 1)),
+    ];
+    for (query, message) in &cases {
+        assert_eq!(gateway.confirm_withdrawal(&post_pending(&gateway, query, message)), 200);
+    }
+    for _ in ["the same journal", "a new journal"] {
+        for (query, message) in &cases {
+            for query in [query, "atomic=false", "atomic=true"] {
+                assert_eq!(gateway.post_xml(query, message).list_codes(), ["DS02"], "{query} {message}");
+            }
+        }
+        drop(gateway);
+        cluster.delete_journal();
+        cluster.advance_clock(DAY_S / 2 + 60);
+        gateway = cluster.start_gateway(0);
+    }
+    let mut outright = Batch { date: get_later_date(1), ..cluster.build_batch("leg", &[(1, 1000)]) };
+    outright.transfers[0].reference = Some("E&1".into());
+    assert_eq!(cluster.find_refusal_code(outright), Some(ErrorCode::Cancelled));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE);
+
+    // Other stated terms and other transfers are corrections.
+    post_pending(&gateway, &EURO_LEG.replace("110", "111"), &cases[0].1);
+    wait_until_queued(&gateway, "leg");
+    assert_eq!(gateway.post_xml("", &build_dated("NONREF", 2, 11, 1)).list_codes(), ["ACSC"]);
+}
+
+#[apply(register_test!)]
+fn cancelled_message_keeps_its_second_generated_id_in_every_journal() {
+    let cluster = start_unfunded();
+    let mut gateway = cluster.start_gateway(0);
+    let [plain, leg] = [1, 2].map(|number| build_pacs_without_uetrs("NONREF", &[(number, 10)]));
+    cancel_under_second_id(&gateway, "queue=true", &plain);
+    cancel_under_second_id(&gateway, EURO_LEG, &leg);
+    fund_bank(&cluster, 5000);
+    for _ in ["the same journal", "a new journal"] {
+        for (query, message, expected) in [
+            ("", &plain, "DS02"),
+            ("atomic=true", &plain, "DU01"),
+            (EURO_LEG, &leg, "DS02"),
+            ("", &leg, "DU01"),
+        ] {
+            assert_eq!(gateway.post_xml(query, message).list_codes(), [expected], "{query}");
+        }
+        drop(gateway);
+        cluster.delete_journal();
+        gateway = cluster.start_gateway(0);
+    }
+    assert_eq!(gateway.get_euro_balance(), 5000);
+}
+
+/// An idle gateway scans the history every 10 s, so the second site accepts the message before it has the cancellation.
+#[apply(register_test!)]
+fn check_finds_the_cancellation_under_another_generated_id() {
+    let cluster = start_unfunded();
+    let (first, second) = (cluster.start_gateway(0), start_second_site(&cluster, None));
+    wait_until(|| second.get_path("/healthz").status == 200);
+    let message = build_pacs_without_uetrs("NONREF", &[(1, 10)]);
+    cancel_under_second_id(&first, "queue=true", &message);
+    fund_bank(&cluster, 5000);
+    assert_eq!(second.post_xml("", &message).list_codes(), ["DS02"]);
+    assert_eq!(first.get_euro_balance(), 5000);
+}
+
+#[apply(register_test!)]
+fn retry_that_the_parser_refuses_has_its_terms_and_its_generated_id() {
+    let cluster = start_unfunded();
+    let gateway = cluster.start_gateway(0);
+    let text =
+        format!("batch_id,date,creditor,currency,amount,hold\nleg,{},B002ZZT0,EUR,1.00,no\n", get_date());
+    let post_file = |query: &str| gateway.post_payment(&format!("{query}&wait_ms=0"), "text/csv", &text);
+    assert_eq!(post_file(EURO_LEG).status, 422);
+    assert_eq!(post_file(&format!("{EURO_LEG}&ignore_columns=hold")).status, 202);
+    let position = wait_until_queued(&gateway, "leg");
+    assert_eq!(post_file(EURO_LEG).to_json()["position"], position);
+    assert_eq!(post_file("atomic=false").to_error(), (409, "duplicate_message".into()));
+
+    let message = build_single("NONREF", 1, 1);
+    assert_eq!(gateway.post_xml("queue=false", &message).list_codes(), ["AM04"]);
+    fund_bank(&cluster, 100);
+    assert_eq!(gateway.post_xml("", &message).list_codes(), ["ACSC"]);
+    let refused = add_elements(&message, "<Unknown>1</Unknown>");
+    assert_eq!(gateway.post_xml("", &refused).list_codes(), ["ACSC"]);
+}
+
+#[apply(register_test!)]
+fn withdrawal_ends_the_copies_before_it_and_no_other_message() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let with_transaction_id = |message: String| message.replace("<UETR>", "<TxId>T</TxId><UETR>");
+    let without_uetr =
+        build_dated("no-uetr", 1, 1, 1).replace(&format!("<UETR>{}</UETR>", build_uetr(1)), "<TxId>T</TxId>");
+    for message in [
+        with_transaction_id(build_dated("original", 1, 1, 1)),
+        with_transaction_id(build_dated("copy", 1, 1, 1)),
+        without_uetr,
+        build_dated("kept", 2, 10, 1),
+        build_dated("withdrawn-copy", 2, 10, 1),
+        build_dated("postponed", 3, 100, 2),
+        build_dated("advanced", 3, 100, 1),
+    ] {
+        post_pending(&gateway, "atomic=false", &message);
+    }
+    for batch_id in ["original", "withdrawn-copy", "postponed"] {
+        assert_eq!(gateway.confirm_withdrawal(batch_id), 200);
+    }
+    post_pending(&gateway, "atomic=false", &build_dated("afterwards", 1, 1, 1));
+    assert_eq!(["copy", "no-uetr"].map(|batch_id| wait_for_codes(&gateway, batch_id).1), ["DS02"; 2]);
+    drop(gateway);
+    cluster.advance_clock(DAY_S);
+    let gateway = cluster.start_gateway(0);
+    ["kept", "advanced", "afterwards"].iter().for_each(|batch_id| _ = gateway.wait_for_position(batch_id));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11_100);
+}
+
+#[apply(register_test!)]
+fn cancellation_by_any_client_ends_the_copies_before_it() {
+    let cluster = start_unfunded();
+    let receipts =
+        [1, 2, 3].map(|number| queue_with_library(&cluster, &format!("first-{number}"), number, 1000));
+    let gateway = cluster.start_gateway(0);
+    assert_behind_waiting(&gateway, "held", &build_single("held", 1, 10));
+    // No check sees this copy before the cancellation.
+    cluster.devnet.stop_all().unwrap();
+    post_pending(&gateway, "queue=true", &build_single("unchecked", 2, 10));
+    drop(gateway);
+    cluster.start_nodes();
+    let [held, unchecked, corrected] = receipts;
+    [held, unchecked].into_iter().for_each(|receipt| cancel_with_library(&cluster, receipt));
+    let mut gateway = cluster.start_gateway(0);
+    assert_eq!(["held", "unchecked"].map(|batch_id| wait_for_codes(&gateway, batch_id).1), ["DS02"; 2]);
+    cancel_with_library(&cluster, corrected);
+    fund_bank(&cluster, 5000);
+    assert_eq!(gateway.post_xml("", &build_single("afterwards", 3, 10)).list_codes(), ["ACSC"]);
+
+    drop(gateway);
+    cluster.delete_journal();
+    gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("", &build_single("held", 1, 10)).list_codes(), ["DS02"]);
+    assert_eq!(gateway.get_euro_balance(), 4000);
+}
+
+/// The admission reads no waiting transfer, and the first check follows the leg's expiry.
+#[apply(register_test!)]
+fn unchecked_copy_of_a_leg_is_not_paid_outright() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let deadline = "<SttlmTmReq><RjctTm>12:10:00Z</RjctTm></SttlmTmReq>";
+    post_pending(&gateway, EURO_LEG, &add_elements(&build_single("leg", 1, 10), deadline));
+    wait_until_queued(&gateway, "leg");
+    cluster.devnet.stop_all().unwrap();
+    post_pending(&gateway, "atomic=false", &build_single("copy", 1, 10));
+    drop(gateway);
+    cluster.advance_clock(900);
+    fund_bank(&cluster, 1);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(wait_for_codes(&gateway, "leg").1, "TM01");
+    assert_eq!(wait_for_codes(&gateway, "copy"), (409, "DU03".into()));
+    assert_eq!(gateway.post_xml("", &build_single("outright", 1, 10)).list_codes(), ["ACSC"]);
+}
+
+#[apply(register_test!)]
+fn cancellation_revokes_a_signed_copy_of_another_journal() {
+    let cluster = start_unfunded();
+    fund_bank(&cluster, 100);
+    let copy = build_json("copy", &[(1, 100)]);
+    let delayed = capture_signed_batch(&cluster, &copy);
+    cluster.start_nodes();
+    fund_bank(&cluster, -100);
+    let second = start_second_site(&cluster, None);
+    second.post_json(QUEUE, &build_json("original", &[(1, 100)]));
+    wait_until_queued(&second, "original");
+    assert_eq!(second.confirm_withdrawal("original"), 200);
+    fund_bank(&cluster, 100);
+    assert_stale(&cluster, &delayed);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(wait_for_codes(&gateway, "copy").1, "DS02");
+    assert_eq!(gateway.get_euro_balance(), 100);
+}
+
+#[apply(register_test!)]
+fn cancellation_answers_for_the_spelling_that_has_ended_last() {
+    let cluster = start_unfunded();
+    let gateway = cluster.start_gateway(0);
+    let submit_batch = |batch_id, day_count, cents, queue| {
+        let batch = cluster.build_batch(batch_id, &[(0, cents)]);
+        cluster.submit_batch(Batch { date: get_later_date(day_count), queue, ..batch })
+    };
+    fund_bank(&cluster, 2);
+    submit_batch("42", -1, 1000, Some(Priority::Normal));
+    submit_batch("042", 0, 1, None);
+    assert_eq!(gateway.withdraw_payment("42").to_json()["transfers"][0]["reason"], "withdrawn");
+    submit_batch("0042", 0, 500, None);
+    assert_eq!(gateway.withdraw_payment("42").status, 200, "a rejected batch changes nothing");
+    submit_batch("00042", -2, 1, None);
+    assert_eq!(gateway.withdraw_payment("42").status, 404, "money has moved under the id since");
+}
+
+#[apply(register_test!)]
+fn gateway_records_only_its_own_withdrawals_again_for_a_new_payment_key() {
+    let cluster = Cluster::start_at_noon();
+    let second = start_second_site(&cluster, None);
+    assert_eq!(
+        second.confirm_withdrawal(&post_pending(&second, "atomic=false", &build_dated("foreign", 99, 1, 3))),
+        200
+    );
+    drop(second);
+    let gateway = cluster.start_gateway(0);
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let list_cancellations = |positions: std::ops::Range<u64>| {
+        let entries =
+            positions.map(|position| runtime.block_on(client.get_committed_receipt(position)).unwrap().entry);
+        let mut batches: Vec<CancelledBatch> = entries
+            .filter_map(|entry| entry.find_cancellation().cloned())
+            .flat_map(|record| record.batches)
+            .collect();
+        batches.sort();
+        batches
+    };
+    for number in 1..=65 {
+        let batch_id =
+            post_pending(&gateway, "atomic=false", &build_dated(&format!("held-{number}"), number, 1, 3));
+        assert_eq!(gateway.confirm_withdrawal(&batch_id), 200);
+    }
+    drop(gateway);
+    let expected = list_cancellations(1..cluster.get_ledger_size());
+    assert_eq!(expected.len(), 65);
+
+    let (bank, role) = (BankId::from_devnet_index(0), KeyRole::Payment);
+    let key_file = KeyFile::generate(bank, role, SignatureScheme::Ed25519);
+    let key = ProvenKey::new(bank, role, &key_file.to_secret_key());
+    cluster.pass_motion(MotionAction::Freeze { bank });
+    cluster.pass_motion(MotionAction::ReplaceKey { bank, role, key });
+    let key_path = get_key_path(&cluster.devnet.get_node(0).get_key_directory(), role);
+    fs::remove_file(&key_path).unwrap();
+    key_file.write(&key_path).unwrap();
+    let start = cluster.get_ledger_size();
+    for batch_id in ["first", "after-restart"] {
+        let report = cluster.start_gateway(0).post_json("", &build_json(batch_id, &[(0, 1)])).to_json();
+        assert_eq!(report["status"], "rejected", "the bank is frozen");
+        assert_eq!(list_cancellations(start..report["position"].as_u64().unwrap()), expected);
+    }
+}

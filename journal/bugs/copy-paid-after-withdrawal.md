@@ -1,0 +1,11 @@
+# A held copy settled after the withdrawal or cancellation of its payment
+
+**Found by** a model tester. `DELETE` answered 200, or `queue cancel` exited 0, and the same payment, held under a new id, was then paid. The documents told the bank to withdraw the copy first. By reading, an unchecked copy of a leg without its terms was paid outright once the leg had ended, and so was a signed copy of another journal.
+
+**Cause.** A withdrawal ended one sequence number, and a cancellation one position.
+
+**Fix.** The check ends each copy that was accepted before that entry. A cancellation through a journal also revokes the checks that precede its batch. See [the decision](../payment-identity.md).
+
+**Cost.** One entry for each copy, and one lookup in each check. To pay such a copy, the bank must send it under a new id.
+
+**Tests.** `withdrawal_ends_the_copies_before_it_and_no_other_message`, `cancellation_by_any_client_ends_the_copies_before_it`, `unchecked_copy_of_a_leg_is_not_paid_outright` and `cancellation_revokes_a_signed_copy_of_another_journal`.
