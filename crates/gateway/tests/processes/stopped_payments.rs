@@ -100,6 +100,7 @@ fn cancelled_message_keeps_its_second_generated_id_in_every_journal() {
         gateway = cluster.start_gateway(0);
     }
     assert_eq!(gateway.get_euro_balance(), 5000);
+    assert_eq!(gateway.post_xml("", &add_elements(&plain, &format_value_date(0))).list_codes(), ["ACSC"]);
 }
 
 /// An idle gateway scans the history every 10 s, so the second site accepts the message before it has the cancellation.
