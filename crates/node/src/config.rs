@@ -155,6 +155,7 @@ impl NodeConfig {
             "version is {version}, expected {NODE_CONFIG_VERSION}"
         );
         let config: Self = toml::from_str(text)?;
+        config.replica.validate().map_err(anyhow::Error::msg)?;
         for (bank, peer) in &config.network.peers {
             let Some(address) = &peer.address else { continue };
             let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());

@@ -55,6 +55,25 @@ fn errors_name_the_file_and_the_cause() {
 }
 
 #[test]
+fn replica_values_past_their_limits_are_refused_by_name() {
+    for (key, max) in [
+        ("min_view_timeout_ms", 86_400_000_u64),
+        ("leader_term_ms", 3_153_600_000_000),
+        ("block_interval_us", 150_000),
+    ] {
+        let read_value = |value| read_config(&format!("{MINIMAL_CONFIG}[replica]\n{key} = {value}")).1;
+        read_value(max).unwrap();
+        for value in [max + 1, i64::MAX as u64] {
+            let message = format!("{:#}", read_value(value).unwrap_err());
+            assert!(
+                message.contains(&format!("replica.{key} is {value}, expected at most {max}")),
+                "{message}"
+            );
+        }
+    }
+}
+
+#[test]
 fn only_changed_optional_tables_are_written() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("node.toml");

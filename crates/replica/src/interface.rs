@@ -98,6 +98,33 @@ pub struct Settings {
     pub is_loaded: bool,
 }
 
+const DAY_MS: u64 = 86_400_000;
+/// A century.
+const MAX_LEADER_TERM_MS: u64 = 36_500 * DAY_MS;
+
+impl Settings {
+    /// Fails for a value with which a timer would overflow, or views would end before their next block.
+    /// Every value of the other keys works.
+    pub fn validate(&self) -> Result<(), String> {
+        let max_interval_us = self.min_view_timeout_ms.saturating_mul(1000);
+        for (key, value, max, reason) in [
+            ("min_view_timeout_ms", self.min_view_timeout_ms, DAY_MS, "one day"),
+            ("leader_term_ms", self.leader_term_ms, MAX_LEADER_TERM_MS, "100 years"),
+            (
+                "block_interval_us",
+                self.block_interval_us.unwrap_or(0),
+                max_interval_us,
+                "min_view_timeout_ms",
+            ),
+        ] {
+            if value > max {
+                return Err(format!("replica.{key} is {value}, expected at most {max} ({reason})"));
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
