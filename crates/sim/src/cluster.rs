@@ -139,6 +139,8 @@ pub struct Cluster {
     pub(crate) random: Random,
     /// One node for each bank, followed by the twins.
     pub(crate) nodes: Vec<Node>,
+    /// The banks without a simulated node that motions may register.
+    pub(crate) absent_banks: foldhash::HashSet<meridel_types::BankId>,
     pub(crate) network: Network,
     pub(crate) clients: Clients,
     /// The awaited protocol step, and the node that has taken it.
@@ -165,6 +167,7 @@ impl Cluster {
             has_had_clock_ahead: false,
             random: Random::seed_from_u64(seed),
             nodes: Vec::new(),
+            absent_banks: Default::default(),
             network: Network::default(),
             clients: Clients::default(),
             trigger: None,

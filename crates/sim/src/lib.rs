@@ -28,6 +28,7 @@ mod traffic;
 mod transport;
 mod tunnel;
 mod violation;
+mod wide_area;
 
 pub use campaign::{CampaignOptions, CampaignReport, run_campaign};
 pub use checker::{Checker, Model, Trigger};
@@ -48,6 +49,7 @@ pub use tail::{NoiseOptions, TailFault, TailOptions, TailReport, run_tail};
 pub use transport::{Capacity, Usage};
 pub use tunnel::PacketCost;
 pub use violation::{Check, Violation};
+pub use wide_area::{Change, WideAreaPlan};
 
 type Random = rand::rngs::Xoshiro256PlusPlus;
 

@@ -165,6 +165,16 @@ impl Cluster {
         self.network.links.push(new_links);
     }
 
+    /// Sets the one-way delay from each sender to each recipient. Connections stay open and keep their order.
+    pub fn set_latencies(&mut self, get_latency_us: impl Fn(NodeIndex, NodeIndex) -> u64) {
+        for (sender, links) in self.network.links.iter_mut().enumerate() {
+            for (recipient, link) in links.iter_mut().enumerate() {
+                link.latency_us = get_latency_us(sender, recipient);
+                self.config.max_latency_us = self.config.max_latency_us.max(link.latency_us);
+            }
+        }
+    }
+
     pub fn set_link_faults(&mut self, faults: Option<LinkFaults>) {
         trace!(self, "link faults: {faults:?}");
         self.network.faults = faults;

@@ -532,7 +532,8 @@ impl Cluster {
             Output::Release(_) => {}
             Output::Members(members) => {
                 let mut is_member = vec![false; self.config.get_bank_count()];
-                for record in members.iter() {
+                for record in members.iter().filter(|record| !self.absent_banks.contains(&record.member.bank))
+                {
                     let index = self.checker.find_bank_index(record.member.bank);
                     is_member[index.ok_or_else(|| Check::Interface.with("an unknown bank is a member"))?] =
                         true;
