@@ -96,6 +96,11 @@ impl EpochState {
         [&self.other_voters[..], &self.other_observers].concat()
     }
 
+    /// Includes this node. Members without a node send and receive no peer messages.
+    pub fn count_nodes(&self) -> usize {
+        self.other_voters.len() + self.other_observers.len() + 1
+    }
+
     pub fn is_voter(&self, bank: BankId) -> bool {
         self.membership.find_index(bank).is_some()
     }

@@ -11,7 +11,7 @@ use meridel_types::{BankId, ErrorCode, Hash, Item, SignedBatch};
 
 use crate::{
     SizeClass,
-    data_path::{fair_queue::FairQueue, lanes::Lanes},
+    data_path::{fair_queue::FairQueue, lanes::Lanes, leader_budgets::MAX_WINDOW_BYTES},
 };
 
 /// Two ordinary batches. An idle sender gets no more, because all of them may start at once.
@@ -20,7 +20,7 @@ pub(crate) const MIN_SHARE_BYTES: u64 = 1_100;
 const ACTIVE_US: u64 = 200_000;
 /// The own bank gets this many turns for each of another voter's.
 const OWN_WEIGHT: u64 = 3;
-/// Without lanes, what all members together may have waiting at the leader.
+/// Without lanes, what the senders of one role may have waiting at the leader, in equal shares.
 const MAX_LEADER_BYTES: usize = 64 << 20;
 /// Each byte that commits raises its sender's allowance by one, and each byte of junk lowers it by `JUNK_COST`.
 const INITIAL_ALLOWANCE_BYTES: i64 = 6 << 10;
@@ -258,10 +258,13 @@ impl Carrier {
                 < MAX_ALLOWANCE_BYTES.max(self.min_allowance_bytes) as usize
     }
 
-    /// The limit of an epoch without lanes, where senders have no grants.
-    pub fn has_leader_capacity(&self, sender: BankId, class: SizeClass, member_count: usize) -> bool {
+    /// The limit of an epoch without lanes, where senders have no grants. A sender keeps to its window, so that
+    /// is its limit until the queue is half full. From then on it has one of `sender_count` shares.
+    pub fn has_leader_capacity(&self, sender: BankId, class: SizeClass, sender_count: usize) -> bool {
         let queue = &self.queues[class as usize];
-        queue.get_flow_bytes(sender) < MAX_LEADER_BYTES / member_count
+        let window_bytes =
+            if queue.get_byte_count() < MAX_LEADER_BYTES / 2 { MAX_WINDOW_BYTES as usize } else { 0 };
+        queue.get_flow_bytes(sender) < window_bytes.max(MAX_LEADER_BYTES / sender_count)
             && (class == SizeClass::Small || queue.get_byte_count() < MAX_LEADER_BYTES)
     }
 

@@ -18,8 +18,10 @@ pub(crate) struct Context {
     /// Batches travel in lanes. Otherwise blocks carry them.
     pub has_lanes: bool,
     pub membership: Arc<Membership>,
-    /// Includes the members without a vote.
-    pub member_count: usize,
+    /// The members that have registered a node, which may be offline.
+    pub node_count: usize,
+    /// The voters, or the connected nodes if those are more. Both include this node.
+    pub active_node_count: usize,
     pub leader: BankId,
     pub view_started_us: u64,
     pub has_timed_out: bool,

@@ -10,7 +10,8 @@ const MAX_DEPTH: u64 = 4;
 /// One batch may exceed a window, so each origin can always have one at the leader.
 const MIN_WINDOW_BYTES: u64 = 512;
 pub(crate) const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
-const MAX_WINDOW_BYTES: u64 = 2 << 20;
+/// The leader accepts as much of each origin.
+pub(crate) const MAX_WINDOW_BYTES: u64 = 2 << 20;
 
 /// The size of the leader's blocks in one view. It follows the time that they take to be prepared.
 #[derive(Debug)]

@@ -78,8 +78,7 @@ impl<S: Store> Replica<S> {
         !self.has_lanes()
     }
 
-    pub(super) fn choose_relay_count(&self, message: &Relayed) -> usize {
-        let member_count = self.epoch.members.len();
+    pub(super) fn choose_relay_count(&self, message: &Relayed, member_count: usize) -> usize {
         let byte_count = match self.pacemaker.has_recent_failure() {
             true => message.to_message().compute_encoded_length() as u64,
             false => message.count_payload_bytes(),
@@ -94,7 +93,7 @@ impl<S: Store> Replica<S> {
     /// Sends a message of this node as the leader.
     pub(crate) fn disseminate_message(&mut self, mut recipients: Vec<BankId>, message: Relayed) {
         recipients.retain(|bank| self.peers.is_connected(*bank));
-        let relay_count = self.choose_relay_count(&message);
+        let relay_count = self.choose_relay_count(&message, self.peers.count_active_nodes(&self.epoch));
         if relay_count == 0 || recipients.len() <= relay_count || !self.is_leader() {
             return self.send_message(recipients, message.to_message());
         }

@@ -50,8 +50,10 @@ impl<S: Store> Replica<S> {
 
     /// Passes on only what this node has verified, because its recipients blame their sender.
     pub(crate) fn handle_relay(&mut self, sender: BankId, relay: &Relay) -> Fallible<Disposition> {
-        let (header, member_count) = (relay.message.get_header(), self.epoch.members.len());
-        let (rank, relay_count) = (header.get_rank(), self.choose_relay_count(&relay.message).max(1));
+        // The leader counts only its active nodes, which gives smaller groups.
+        let (header, member_count) = (relay.message.get_header(), self.epoch.count_nodes());
+        let (rank, relay_count) =
+            (header.get_rank(), self.choose_relay_count(&relay.message, member_count).max(1));
         // No group is twice the average, and a leader must not make this node send more copies.
         let max_size = 2 * member_count.div_ceil(relay_count);
         if !self.uses_relays() || relay.recipients.len() > max_size {

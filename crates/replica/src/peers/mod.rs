@@ -148,6 +148,7 @@ impl Backoff {
 pub(crate) struct Peers {
     /// Every member but this node.
     by_bank: BTreeMap<BankId, Peer>,
+    connected_count: usize,
     /// The median over the voters, which f liars cannot move past an honest value. It includes queueing.
     round_trip_us: u64,
     /// The median of the lowest samples, which reflects distance and not load.
@@ -195,9 +196,15 @@ impl Peers {
     /// Returns false if `bank` is not a peer.
     pub fn record_connection(&mut self, bank: BankId, is_connected: bool) -> bool {
         let Some(peer) = self.by_bank.get_mut(&bank) else { return false };
+        self.connected_count =
+            self.connected_count + usize::from(is_connected) - usize::from(peer.is_connected);
         (peer.is_connected, peer.silent_since_us) = (is_connected, None);
-
         true
+    }
+
+    /// Returns how many nodes, this one included, hand off batches and get copies of blocks.
+    pub fn count_active_nodes(&self, epoch: &EpochState) -> usize {
+        epoch.membership.get_voter_count().max(self.connected_count + 1)
     }
 
     /// Returns false if the message is to be dropped, because `sender` is banned or not a peer.

@@ -58,7 +58,12 @@ impl Queues<'_> {
         match context.has_lanes {
             true => self.lanes.is_active() && self.carrier.has_capacity(sender, class, context.timing.now_us),
             false => {
-                context.is_leader() && self.carrier.has_leader_capacity(sender, class, context.member_count)
+                // Members without a vote may be many and offline, so they do not divide the voters' shares.
+                let sender_count = match context.find_voter(sender) {
+                    Some(_) => context.membership.get_voter_count(),
+                    None => context.node_count,
+                };
+                context.is_leader() && self.carrier.has_leader_capacity(sender, class, sender_count)
             }
         }
     }

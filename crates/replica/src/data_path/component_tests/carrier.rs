@@ -149,3 +149,19 @@ fn a_carrier_takes_copies_at_its_share_of_a_fixed_rate() {
     }
     assert!((1_500_000..1_800_000).contains(&byte_count), "{byte_count} bytes in 100 s");
 }
+
+#[test]
+fn a_leader_takes_a_whole_window_of_each_sender_until_its_queue_is_half_full() {
+    let (mut carrier, batch) = (Carrier::default(), build_batch(0, "batch", 10 * LARGE_TRANSFER_COUNT));
+    let mut fill_share = |index: usize, sender_count: usize| {
+        let start_bytes = carrier.get_byte_count();
+        while carrier.has_leader_capacity(get_bank(index), SizeClass::Large, sender_count) {
+            carrier.push_batch(get_bank(index), Observer, batch.clone(), 0);
+        }
+        carrier.get_byte_count() - start_bytes
+    };
+    assert!(fill_share(0, 10_000) >= 2 << 20);
+    let flood_bytes: usize = (1..40).map(|index| fill_share(index, 10_000)).sum();
+    assert!(flood_bytes < 36 << 20, "39 of 10,000 senders have {flood_bytes} bytes");
+    assert!(fill_share(40, 31) >= 2 << 20, "the flood has taken a voter's share");
+}

@@ -56,7 +56,7 @@ impl HandoffLimits {
     pub fn record_stall(
         &mut self,
         since_us: u64,
-        member_count: usize,
+        origin_count: usize,
         is_ledger_running: bool,
         timeout_us: u64,
         now_us: u64,
@@ -64,7 +64,7 @@ impl HandoffLimits {
         // The rate before the stall. It fades while the stall lasts, in case the links have become slower.
         let proven_bytes = self.compute_proven_bytes(timeout_us, since_us.max(self.counted_us))
             >> ((now_us - since_us) / (TIMEOUTS_PER_HALVING * timeout_us).max(1)).min(63);
-        self.window.record_stall(member_count, proven_bytes, is_ledger_running);
+        self.window.record_stall(origin_count, proven_bytes, is_ledger_running);
     }
 
     /// Returns the limit for the small batches at all `carrier_count` carriers together. The window shrinks only with

@@ -162,14 +162,14 @@ impl Outbox {
     }
 
     /// Repeats all placements for the next leader of an epoch without lanes.
-    pub fn change_leader(&mut self, member_count: usize, timeout_us: u64, now_us: u64) {
+    pub fn change_leader(&mut self, origin_count: usize, timeout_us: u64, now_us: u64) {
         let oldest =
             self.classes[0].placements.iter().find(|placement| self.find_placed(placement).is_some());
         let since_us =
             oldest.map(|(placed_us, _)| *placed_us).into_iter().chain(self.find_unserved_since_us()).min();
         if let Some(since_us) = since_us.filter(|since_us| now_us >= since_us + timeout_us) {
             let is_ledger_running = now_us < self.last_commit_us + timeout_us;
-            self.handoff_limits.record_stall(since_us, member_count, is_ledger_running, timeout_us, now_us);
+            self.handoff_limits.record_stall(since_us, origin_count, is_ledger_running, timeout_us, now_us);
         }
         self.repeat_placements(|_| true, now_us);
     }

@@ -89,7 +89,8 @@ impl<S: Store> Replica<S> {
             own_bank: self.config.bank,
             has_lanes: self.has_lanes(),
             membership: Arc::clone(&self.epoch.membership),
-            member_count: self.epoch.members.len(),
+            node_count: self.epoch.count_nodes(),
+            active_node_count: self.peers.count_active_nodes(&self.epoch),
             leader: self.view.leader,
             view_started_us: self.view.started_us,
             has_timed_out: self.epoch.signer.has_timed_out(),
@@ -236,7 +237,7 @@ impl<S: Store> Replica<S> {
             if self.view.follows_timely_view {
                 self.outbox.repeat_placements(|_| true, now_us);
             } else {
-                self.outbox.change_leader(self.epoch.members.len(), timeout_us, now_us);
+                self.outbox.change_leader(self.peers.count_active_nodes(&self.epoch), timeout_us, now_us);
             }
         }
     }

@@ -108,7 +108,7 @@ impl Staging {
         let keys = [Some(batch.get_id_key()), batch.get_predecessor_key()];
         batch.get_encoded_length() > MAX_UNSTAGED_BATCH_BYTES
             || (context.timing.now_us < self.recovery_end_us
-                && batch.get_encoded_length() * context.member_count > MAX_REPEATED_BYTES)
+                && batch.get_encoded_length() * context.active_node_count > MAX_REPEATED_BYTES)
             || self.offers.iter().any(|offer| keys.contains(&Some(offer.batch.get_id_key())))
     }
 

@@ -79,7 +79,7 @@ fn a_batch_is_offered_by_its_size_and_after_a_failed_view() {
     ] {
         let mut staging = Staging::default();
         staging.enter_view(follows_failure, &Hash::ZERO, &build_timing(0));
-        let context = Context { member_count: 151, ..build_context(1, has_lanes, now_us) };
+        let context = Context { active_node_count: 151, ..build_context(1, has_lanes, now_us) };
         assert_eq!(
             batches.each_ref().map(|batch| staging.needs_offer(batch, &context)),
             expected,
