@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import json
+import shlex
 import subprocess
 import tempfile
 import time
@@ -32,7 +33,7 @@ class Lab:
     @contextlib.contextmanager
     def start_command(self, command):
         """Yields the running `meridel-lab COMMAND`, and ends it afterwards."""
-        arguments = command.split()
+        arguments = shlex.split(command)
         prefix = "_".join(argument.lstrip("-") for argument in arguments).replace("/", "_")[:200] + "."
         with tempfile.NamedTemporaryFile(dir=self.output_directory, prefix=prefix, suffix=".log", delete=False) as log:
             with subprocess.Popen([self.program, *arguments, "--json"], stdout=subprocess.PIPE, stderr=log) as process:
