@@ -34,6 +34,12 @@ impl RecordSender for Client {
     }
 }
 
+/// Names the copies of `batch`, and those of a leg also without its terms.
+pub(crate) fn list_cancelled_forms(batch: &Batch) -> Vec<CancelledBatch> {
+    let outright = batch.trade.as_ref().map(|_| Batch { trade: None, ..batch.clone() });
+    outright.iter().chain([batch]).map(CancelledBatch::from_withdrawal).collect()
+}
+
 pub(crate) struct Record {
     pub withdrawal: Withdrawal,
     pub cancelled_batches: Vec<CancelledBatch>,

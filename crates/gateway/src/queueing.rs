@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use meridel_iso20022::{FileTransfer, PaymentFile, Reason, Rejection};
-use meridel_types::{BankId, Batch, BatchStatus, Genesis, Hash, TradeTerms, Transfer};
+use meridel_types::{BankId, Batch, BatchStatus, Cancellation, Genesis, Hash, TradeTerms, Transfer};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    cancellation::{Record, RecordSender},
+    cancellation::{Record, RecordSender, list_cancelled_forms},
     driver::{Driver, HaltError},
     message::{Message, Priority},
 };
@@ -123,11 +123,7 @@ impl Driver {
                 sleep(RESOLUTION_POLL_INTERVAL).await;
                 continue;
             };
-            self.journal.record_cancellation_request(position, read.ledger.time_ms).await?;
-            // The end of a transfer frees its UETR for a copy that was signed in ignorance of its batch.
-            let withdrawal = Some(Record::from_revocation(position + 1).withdrawal);
-            let batch = self.client.build_queue_cancellation(position, read.ledger.time_ms);
-            let batch = Batch { withdrawal, ..batch }.with_cancelled_position(position);
+            let batch = self.prepare_cancellation(position, read.ledger.time_ms).await?;
             // One that has expired marks nothing.
             marked_positions.extend(sender.send_record(batch).await?.entry.find_outcomes().map(|_| position));
         }
@@ -139,6 +135,20 @@ impl Driver {
             }
         }
         self.fetch_status(cancelled_position).await.map(Some)
+    }
+
+    /// Returns the batch that cancels the transfers of `position`. That frees their UETRs, so it also stops the
+    /// copies that a library may sign, and those that a journal has signed before it saw that batch.
+    async fn prepare_cancellation(&self, position: u64, time_ms: u64) -> Result<Batch> {
+        let entry = self.client.get_committed_receipt(position).await?.entry;
+        let batches = list_cancelled_forms(entry.as_batch().context("a waiting transfer has no batch")?);
+        self.journal.record_cancellation_request(position, batches.clone(), time_ms).await?;
+        let batch = Batch {
+            withdrawal: Some(Record::from_revocation(position + 1).withdrawal),
+            cancellation: Some(Cancellation { batches }),
+            ..self.client.build_queue_cancellation(position, time_ms)
+        };
+        Ok(batch.with_cancelled_position(position))
     }
 
     async fn fetch_status(&self, position: u64) -> Result<BatchStatus> {

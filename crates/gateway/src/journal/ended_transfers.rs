@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, ops::Range};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
-use meridel_types::{Entry, Error, Outcome, encode, normalize_batch_id};
+use meridel_types::{CancelledBatch, Entry, Error, Outcome, encode, normalize_batch_id};
 
 use super::{
     Journal, StoredPayment,
@@ -14,6 +14,7 @@ use super::{
     index::list_unpaid_transfers,
     keys::{Table, get_final_number},
     legs::has_other_leg,
+    own_withdrawals::insert_own_cancellations,
     payments::read_payment,
     pending::{Decision, Event, apply_event, find_pending},
     records::{PreparedRecords, Records},
@@ -63,9 +64,16 @@ impl Ending {
 }
 
 impl Journal {
-    /// Call it before the cancellation of the batch at `position` is sent. `time_ms` is from a fresh read.
-    pub(crate) async fn record_cancellation_request(&self, position: u64, time_ms: u64) -> Result<(), Error> {
+    /// Call it before the cancellation of the batch at `position` is sent, which names `batches`. `time_ms` is
+    /// from a fresh read.
+    pub(crate) async fn record_cancellation_request(
+        &self,
+        position: u64,
+        batches: Vec<CancelledBatch>,
+        time_ms: u64,
+    ) -> Result<(), Error> {
         let record = move |records: Records| {
+            insert_own_cancellations(records, &batches)?;
             let key = Table::CancellationRequests.build_number_key(position, &[]);
             records.put_value(&key, &())?;
             schedule_deletion(records, Table::DelayedDeletions, time_ms + RETENTION_MS, &[key])

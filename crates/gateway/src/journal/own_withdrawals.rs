@@ -6,13 +6,12 @@ use meridel_types::{Batch, CancelledBatch, Date, Error, MAX_CANCELLED_BATCH_COUN
 
 use super::{
     Journal,
-    claims::get_deletion_ms,
     keys::Table,
     records::Records,
     retention::schedule_deletion,
     withdrawals::{is_withdrawn, record_unpublished_withdrawal},
 };
-use crate::message::Payment;
+use crate::{cancellation::list_cancelled_forms, message::Payment};
 
 impl Payment {
     /// Returns a leg as its file reads without the terms, which no file can state.
@@ -68,19 +67,22 @@ fn build_key(batch: &CancelledBatch) -> Vec<u8> {
     Table::OwnCancellations.build_number_key(batch.last_date.0.into(), &encode(batch))
 }
 
-/// Call it for each payment that the gateway reports as withdrawn.
-pub(super) fn record_own_withdrawal(records: Records, payment: &Payment) -> Result<()> {
-    let outright = payment.find_form_without_terms();
-    for form in outright.iter().chain([payment]) {
-        let batch = CancelledBatch::from_withdrawal(&form.batch);
-        let key = build_key(&batch);
+pub(super) fn insert_own_cancellations(records: Records, batches: &[CancelledBatch]) -> Result<()> {
+    for batch in batches {
+        let key = build_key(batch);
         if records.find_value_length(&key)?.is_none() {
-            records.put_value(&key, &batch)?;
-            schedule_deletion(records, Table::DelayedDeletions, get_deletion_ms(form), &[key])?;
+            records.put_value(&key, batch)?;
+            schedule_deletion(records, Table::DelayedDeletions, batch.last_date.get_window_ms().end, &[key])?;
         }
     }
+    Ok(())
+}
+
+/// Call it for each payment that the gateway reports as withdrawn.
+pub(super) fn record_own_withdrawal(records: Records, payment: &Payment) -> Result<()> {
+    insert_own_cancellations(records, &list_cancelled_forms(&payment.batch))?;
     // Version 0.5.0 withdrew a leg only with its terms.
-    match outright {
+    match payment.find_form_without_terms() {
         Some(outright) if !is_withdrawn(records, &outright, &outright.compute_identity())? => {
             record_unpublished_withdrawal(records, &outright)
         }

@@ -100,7 +100,10 @@ fn cancelled_message_keeps_its_second_generated_id_in_every_journal() {
         gateway = cluster.start_gateway(0);
     }
     assert_eq!(gateway.get_euro_balance(), 5000);
-    assert_eq!(gateway.post_xml("", &add_elements(&plain, &format_value_date(0))).list_codes(), ["ACSC"]);
+    // The default value date is no correction.
+    let [today, tomorrow] = [0, 1].map(|day_count| add_elements(&plain, &format_value_date(day_count)));
+    assert_eq!(gateway.post_xml("", &today).list_codes(), ["DS02"]);
+    post_pending(&gateway, "atomic=false", &tomorrow);
 }
 
 /// An idle gateway scans the history every 10 s, so the second site accepts the message before it has the cancellation.
@@ -293,5 +296,26 @@ fn gateway_records_only_its_own_withdrawals_again_for_a_new_payment_key() {
         let report = cluster.start_gateway(0).post_json("", &build_json(batch_id, &[(0, 1)])).to_json();
         assert_eq!(report["status"], "rejected", "the bank is frozen");
         assert_eq!(list_cancellations(start..report["position"].as_u64().unwrap()), expected);
+    }
+}
+
+#[apply(register_test!)]
+fn cancellation_stops_the_copy_of_a_library_under_another_spelling() {
+    let cluster = start_unfunded();
+    let gateway = cluster.start_gateway(0);
+    for (query, number) in [("queue=true", 1), (EURO_LEG, 2)] {
+        gateway
+            .post_json(&format!("{query}&wait_ms=0"), &build_json(&format!("00{number}"), &[(number, 100)]));
+        wait_until_queued(&gateway, &format!("00{number}"));
+        assert_eq!(gateway.confirm_withdrawal(&number.to_string()), 200);
+    }
+    fund_bank(&cluster, 1000);
+    for (cents, expected) in [(100, Some(ErrorCode::Cancelled)), (101, None)] {
+        for number in [1, 2] {
+            assert_eq!(
+                cluster.find_refusal_code(cluster.build_batch(&number.to_string(), &[(number, cents)])),
+                expected
+            );
+        }
     }
 }
