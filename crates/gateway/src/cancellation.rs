@@ -23,6 +23,11 @@ const REVOCATION_CAUSE: &str = "the journal is new or restored, so it refuses no
 /// keep the batch for the whole halt, in which the journal may be replaced.
 pub trait RecordSender: Sync {
     fn send_record(&self, batch: Batch) -> impl Future<Output = Result<Receipt>> + Send;
+
+    /// Precedes the refusal of a readable payment. It fails if the sender may not answer for the bank now.
+    fn check_authority(&self) -> impl Future<Output = Result<()>> + Send {
+        async { Ok(()) }
+    }
 }
 
 impl RecordSender for Client {

@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    journal::{Expiry, PendingPayment, PendingSync},
+    journal::{Expiry, PendingPayment, PendingSync, ResolutionWait},
     message::{Payment, Priority},
     result::PaymentResult,
 };
@@ -262,6 +262,8 @@ pub(crate) struct Queue {
     expiry_starts: BTreeMap<u64, ExpiryStart>,
     /// The payments whose withdrawal is requested.
     withdrawal_requests: BTreeSet<u64>,
+    /// The payments that were last held behind waiting transfers.
+    resolution_waits: BTreeMap<u64, ResolutionWait>,
     /// The payments that are signed again because a history check was stale.
     stale: BTreeSet<u64>,
     round_failure: Option<String>,
@@ -508,6 +510,28 @@ impl Queue {
 
     pub fn remove_expiry_start(&mut self, sequence: u64) {
         self.expiry_starts.remove(&sequence);
+    }
+
+    /// The payment's hold ends once a batch at `positions` has a resolution from `ledger_size` on.
+    pub fn insert_resolution_wait(&mut self, sequence: u64, positions: Vec<u64>, ledger_size: u64) {
+        self.resolution_waits.insert(sequence, ResolutionWait { sequence, positions, ledger_size });
+    }
+
+    /// Forgets the waits of the payments that are no longer held, and returns the others.
+    pub fn list_resolution_waits(&mut self) -> Vec<ResolutionWait> {
+        let is_held = |sequence: &u64| {
+            self.slots.get(sequence).is_some_and(|slot| matches!(slot.stage, Stage::Held(_)))
+        };
+        self.resolution_waits.retain(|sequence, _| is_held(sequence));
+        self.resolution_waits.values().cloned().collect()
+    }
+
+    /// Ends the hold of `wait`, unless a later check has replaced that.
+    pub fn end_resolution_wait(&mut self, wait: &ResolutionWait) {
+        if self.resolution_waits.get(&wait.sequence) == Some(wait) {
+            self.resolution_waits.remove(&wait.sequence);
+            self.end_hold(wait.sequence);
+        }
     }
 
     pub fn insert_withdrawal_request(&mut self, sequence: u64) {

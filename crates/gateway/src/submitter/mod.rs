@@ -2,6 +2,7 @@
 
 mod ordinary;
 mod reader;
+mod resolutions;
 mod rounds;
 mod withdrawal_key;
 mod withdrawals;
@@ -98,6 +99,7 @@ impl Submitter {
         });
         tokio::spawn(Arc::clone(&submitter).run_rounds());
         tokio::spawn(Arc::clone(&submitter).run_withdrawals());
+        tokio::spawn(Arc::clone(&submitter).follow_resolutions());
         Ok(submitter)
     }
 

@@ -4,7 +4,7 @@ use std::{cell::Cell, thread};
 
 use meridel_types::{BatchSigner, ReceiptFile};
 
-use crate::fixture::*;
+use crate::{fixture::*, queue::*};
 
 fn find_signer(gateway: &Gateway, batch_id: &str) -> Option<BatchSigner> {
     let file: ReceiptFile =
@@ -134,4 +134,21 @@ fn payment_behind_the_first_one_of_a_process_needs_no_read_of_its_own() {
         assert!(!first, "the first payment has a fresh read");
         second
     });
+}
+
+#[apply(register_test!)]
+fn copy_behind_a_waiting_transfer_counts_as_held_and_makes_no_payment_wait_for_a_read() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}max_held_payments = 1\n")).unwrap();
+    let build_unfunded = |batch_id, number| build_single(batch_id, number, OPENING_BALANCE as u64 / 100 + 1);
+    for (batch_id, number) in [("first", 1), ("second", 2)] {
+        gateway.post_xml(QUEUE, &build_unfunded(batch_id, number));
+        wait_until_queued(&gateway, batch_id);
+    }
+    assert_behind_waiting(&gateway, "copy", &build_unfunded("copy", 1));
+    assert_eq!(gateway.post_xml(QUEUE, &build_unfunded("excess", 2)).status, 429);
+    assert_eq!(gateway.post_xml(QUEUE, &build_unfunded("copy", 1)).status, 202, "a retry needs no capacity");
+    start_streak(&gateway, "other");
+    fund_bank(&cluster, OPENING_BALANCE);
+    assert_eq!(wait_for_codes(&gateway, "copy"), (409, "AM05".into()));
 }

@@ -319,3 +319,17 @@ fn cancellation_stops_the_copy_of_a_library_under_another_spelling() {
         }
     }
 }
+
+/// The site with the current key may have accepted the file under other options.
+#[apply(register_test!)]
+fn fenced_gateway_gives_no_final_refusal_of_a_readable_payment() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let message = add_elements(&build_single("refused", 1, 1), "<Unknown>1</Unknown>");
+    assert_eq!(gateway.post_xml("", &message).status, 422);
+    let (bank, role) = (BankId::from_devnet_index(0), KeyRole::Payment);
+    let key =
+        ProvenKey::new(bank, role, &KeyFile::generate(bank, role, SignatureScheme::Ed25519).to_secret_key());
+    cluster.pass_motion(MotionAction::ReplaceKey { bank, role, key });
+    assert_eq!(gateway.post_xml("", &message).status, 503);
+}
