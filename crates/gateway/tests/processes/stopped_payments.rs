@@ -35,10 +35,13 @@ fn post_pending(gateway: &Caller, query: &str, message: &str) -> String {
 
 /// Queues `message` under its second generated id, and cancels it. The first one is free again afterwards.
 fn cancel_under_second_id(gateway: &Caller, query: &str, message: &str) {
-    let held = add_elements(&message.replace("B002ZZT0", "B003ZZT0"), &format_value_date(1));
+    let held = add_elements(
+        &message.replace("B002ZZT0", "B003ZZT0"),
+        "<SttlmTmReq><FrTm>23:00:00Z</FrTm></SttlmTmReq>",
+    );
     let first_id = post_pending(gateway, "atomic=false", &held);
     let second_id = post_pending(gateway, query, message);
-    assert_ne!(first_id, second_id);
+    assert_eq!(second_id, meridel_iso20022::generate_batch_id(&first_id));
     wait_until_queued(gateway, &second_id);
     assert_eq!([first_id, second_id].map(|batch_id| gateway.confirm_withdrawal(&batch_id)), [200; 2]);
 }
@@ -100,10 +103,6 @@ fn cancelled_message_keeps_its_second_generated_id_in_every_journal() {
         gateway = cluster.start_gateway(0);
     }
     assert_eq!(gateway.get_euro_balance(), 5000);
-    // The default value date is no correction.
-    let [today, tomorrow] = [0, 1].map(|day_count| add_elements(&plain, &format_value_date(day_count)));
-    assert_eq!(gateway.post_xml("", &today).list_codes(), ["DS02"]);
-    post_pending(&gateway, "atomic=false", &tomorrow);
 }
 
 /// An idle gateway scans the history every 10 s, so the second site accepts the message before it has the cancellation.
@@ -332,4 +331,19 @@ fn fenced_gateway_gives_no_final_refusal_of_a_readable_payment() {
         ProvenKey::new(bank, role, &KeyFile::generate(bank, role, SignatureScheme::Ed25519).to_secret_key());
     cluster.pass_motion(MotionAction::ReplaceKey { bank, role, key });
     assert_eq!(gateway.post_xml("", &message).status, 503);
+}
+
+#[apply(register_test!)]
+fn cancelled_message_without_an_id_is_corrected_by_other_times_only() {
+    let cluster = start_unfunded();
+    let (gateway, message) = (cluster.start_gateway(0), build_single("NONREF", 1, 10));
+    let batch_id = post_pending(&gateway, "queue=true", &message);
+    wait_until_queued(&gateway, &batch_id);
+    assert_eq!(gateway.confirm_withdrawal(&batch_id), 200);
+    fund_bank(&cluster, 1000);
+    for repetition in [change_creation_date(&message, -1), build_dated("NONREF", 1, 10, 0)] {
+        let codes = gateway.post_xml("", &repetition).list_codes();
+        assert!(codes == ["DS02"] || codes == ["DU01"], "{codes:?}");
+    }
+    assert_ne!(post_pending(&gateway, "atomic=false", &build_dated("NONREF", 1, 10, 1)), batch_id);
 }
