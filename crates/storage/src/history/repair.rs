@@ -29,10 +29,16 @@ const PAGE_BYTES: u64 = PAGE_DATA_BYTES as u64;
 const MAX_REQUEST_PAGES: u64 = 8;
 /// Bounds the time of one step.
 const MAX_DERIVED_PAGE_COUNT: usize = 64;
+/// Bounds the memory of the pages that are derived for one page of entries, over many steps.
+const MAX_KEPT_PAGE_COUNT: usize = 1 << 16;
 const MAX_ENTRY_BYTES: u64 = 16 << 20;
 
 fn get_page_bytes(page: u64) -> Range<u64> {
     page * PAGE_BYTES..(page + 1) * PAGE_BYTES
+}
+
+fn build_dependency_error() -> Error {
+    Error::Missing("the repair depends on too many other damaged pages".into())
 }
 
 /// Returns the first of `range` that satisfies `is_reached`, or its end.
@@ -199,14 +205,18 @@ impl Part {
         Ok(end)
     }
 
-    /// Runs `attempt`, and derives the pages of offsets and of the tree that it needs.
-    fn run_with_derived_pages<T>(&mut self, attempt: impl Fn(&Self) -> Result<T>) -> Result<T> {
-        let mut needed: Vec<Page> = Vec::new();
+    /// Runs `attempt`, and derives the pages of offsets and of the tree that it needs. Returns `None` at the end
+    /// of a step, after which `needed` holds the pages that are still to be derived.
+    fn run_with_derived_pages<T>(
+        &mut self,
+        needed: &mut Vec<Page>,
+        attempt: impl Fn(&Self) -> Result<T>,
+    ) -> Result<Option<T>> {
         for _ in 0..2 * MAX_DERIVED_PAGE_COUNT {
             let error = match needed.last().copied() {
                 None => match attempt(self) {
                     Err(error) => error,
-                    success => return success,
+                    success => return success.map(Some),
                 },
                 Some((kind, page)) => match self.derive_page((kind, page)) {
                     Ok(data) => {
@@ -224,7 +234,8 @@ impl Part {
                 error => return Err(error),
             }
         }
-        Err(Error::Missing("the repair depends on too many other damaged pages".into()))
+        let page_count = needed.len() + self.entries.offsets.overlay.len() + self.tree.overlay.len();
+        if page_count > MAX_KEPT_PAGE_COUNT { Err(build_dependency_error()) } else { Ok(None) }
     }
 
     fn derive_page(&self, (kind, page): Page) -> Result<Vec<u8>> {
@@ -233,9 +244,10 @@ impl Part {
 
     /// Returns the history up to the end of the part, from its files alone.
     pub fn compute_frontier(&mut self) -> Result<Frontier> {
-        let frontier = self.run_with_derived_pages(|part| part.build_frontier(part.get_end()));
+        let frontier =
+            self.run_with_derived_pages(&mut Vec::new(), |part| part.build_frontier(part.get_end()));
         self.clear_derived_pages();
-        frontier
+        frontier?.ok_or_else(build_dependency_error)
     }
 
     fn clear_derived_pages(&mut self) {
@@ -249,6 +261,15 @@ impl Part {
     }
 }
 
+/// The pages that the verification of a page of entries has derived so far. They depend on unverified entries,
+/// so none is written.
+#[derive(Default)]
+struct DerivedPages {
+    offsets: BTreeMap<u64, Vec<u8>>,
+    tree: BTreeMap<u64, Vec<u8>>,
+    needed: Vec<Page>,
+}
+
 /// The repair of one page at a time.
 #[derive(Default)]
 pub struct Repair {
@@ -258,6 +279,8 @@ pub struct Repair {
     target: Option<Page>,
     /// Unverified pages of entries.
     candidates: BTreeMap<u64, Vec<u8>>,
+    /// Set between the steps of one verification of the target, while `candidates` stay the same.
+    derived: Option<DerivedPages>,
     /// The bytes that the target waits for, and their first page.
     request: Option<(StoredRange, u64)>,
     /// Set while another thread runs a step, and has the other fields.
@@ -355,18 +378,32 @@ impl Repair {
     }
 
     fn rewrite_target(&mut self, part: &mut Part, damage: &Damage, (kind, page): Page) -> Result<RepairStep> {
+        let derived = self.derived.take();
         if kind != part.entries.data.files.kind {
-            let data = part.run_with_derived_pages(|part| part.derive_page((kind, page)))?;
+            let mut needed = Vec::new();
+            let Some(data) =
+                part.run_with_derived_pages(&mut needed, |part| part.derive_page((kind, page)))?
+            else {
+                return self.schedule_dependencies(part, damage, needed);
+            };
             return part.get_stream_mut(kind).files.rewrite_pages(page, &data).map(|()| RepairStep::Working);
         }
         part.entries.data.read_page(page)?;
-        let end = match part.run_with_derived_pages(|part| part.verify_entry_pages(page)) {
+        let DerivedPages { offsets, tree, mut needed } = derived.unwrap_or_default();
+        (part.entries.offsets.overlay, part.tree.overlay) = (offsets, tree);
+        let end = match part.run_with_derived_pages(&mut needed, |part| part.verify_entry_pages(page)) {
             Err(Error::Failed(cause)) => {
                 tracing::warn!(cause, "a peer supplied wrong bytes for a damaged page");
                 part.entries.data.overlay.clear();
                 return Ok(RepairStep::Rejected);
             }
             result => result?,
+        };
+        let Some(end) = end else {
+            let [offsets, tree] =
+                [&mut part.entries.offsets.overlay, &mut part.tree.overlay].map(std::mem::take);
+            self.derived = Some(DerivedPages { offsets, tree, needed });
+            return Ok(RepairStep::Working);
         };
         // Offsets that were derived across an earlier, unverified page could shift true entries.
         if let Some(&first) = part.entries.data.overlay.keys().next()
@@ -386,6 +423,28 @@ impl Repair {
         }
         // The remaining candidates belong to a group that the next page needs too.
         self.target = overlay.keys().find(|next| **next >= end).map(|next| (kind, *next)).or(self.target);
+        Ok(RepairStep::Working)
+    }
+
+    /// No read may have met the damaged pages that the target depends on. In ascending order, each needs few others.
+    fn schedule_dependencies(
+        &mut self,
+        part: &Part,
+        damage: &Damage,
+        mut pages: Vec<Page>,
+    ) -> Result<RepairStep> {
+        for stream in [&part.entries.offsets, &part.tree] {
+            pages.extend(stream.overlay.keys().map(|page| (stream.files.kind, *page)));
+        }
+        pages.retain(|page| !damage.contains_page(*page));
+        if pages.is_empty() {
+            return Err(build_dependency_error());
+        }
+        for (kind, page) in pages {
+            let message = format!("page {page} of {} is damaged", kind.get_prefix());
+            damage.schedule_repair(Error::Damaged(Location::Page(kind, page), message))?;
+        }
+        *self = Self::default();
         Ok(RepairStep::Working)
     }
 

@@ -142,6 +142,29 @@ fn no_false_byte_is_written_whatever_else_is_damaged() {
 }
 
 #[test]
+fn a_page_on_which_many_damaged_pages_depend_is_verified_over_several_steps() {
+    let mut original = Harness::start(2);
+    original.run(&[AppendEntries { count: 33_000 }, Checkpoint, WaitForCheckpoint]).unwrap();
+    original.close();
+    let (mut harness, peer) = (original.fork(0), start_copy(&original));
+    damage_page(&harness, "/data/history/entries-000000000000", 1);
+    for (path, length) in original.disk.list_files("/data/history") {
+        (0..length / BLOCK_BYTES)
+            .filter(|_| !path.contains("/entries-"))
+            .for_each(|index| damage_page(&harness, &path, index));
+    }
+    assert!(!harness.restart().unwrap());
+    harness.compare_reads().unwrap_err();
+    let RepairStep::Needs(range) = advance_repair(&mut harness).unwrap() else { panic!("no request") };
+    let mut bytes = read_bytes(&peer, range);
+    bytes[2000] ^= 1;
+    harness.get_store().supply_stored_bytes(range, &bytes);
+    assert_eq!(advance_repair(&mut harness).unwrap(), RepairStep::Rejected);
+    repair_until_readable(&mut harness, &peer).unwrap();
+    assert!(read_history_files(&harness) == read_history_files(&original));
+}
+
+#[test]
 fn damaged_pages_of_the_tree_and_of_offsets_need_no_peer() {
     let original = build_large_store();
     let mut harness = original.fork(0);
