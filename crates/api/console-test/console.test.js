@@ -11,6 +11,7 @@ import { testInteraction } from "./interaction.js";
 import { testLedgerChange } from "./ledger-change.js";
 import { testOperator } from "./operator.js";
 import { testQueue } from "./queue.js";
+import { testMembersWithoutNodes, testRestrictions } from "./restrictions.js";
 import { testRestore } from "./restore.js";
 import { testTruthfulness } from "./truthfulness.js";
 
@@ -31,9 +32,11 @@ const SCENARIOS = [
   [5, testEntries],
   [9, testInteraction, 2],
   [4, testLedgerChange],
+  [4, testMembersWithoutNodes],
   [5, testOperator],
   [4, testQueue],
   [4, testRestore],
+  [5, testRestrictions],
   [4, testTruthfulness],
   [7, testWithheldVotes],
   [7, testWrongClocks],

@@ -82,7 +82,7 @@ async function testTokens(cluster, ui) {
   await ui.signIn("ключ", "not one of this node's tokens");
   await ui.signIn("a".repeat(64), "Signed in");
   // Everything that follows must appear in spite of this token, and the operator stays signed in.
-  await ui.signIn("wrong", "not one of this node's tokens");
+  await ui.signIn("wrong", "not one of this node's tokens. Signed in with the operator token");
   await cluster.runMeridel("flag", "raise", "B002ZZT0", ...CLIENT_CONFIG);
   await ui.waitForText("#flags tr", "B002ZZT0operator");
 }

@@ -13,6 +13,7 @@ function submitRows(cluster, debtor, batchId, rows, ...options) {
 export async function testQueue(cluster, ui) {
   await submitRows(cluster, "B001ZZT0", "<i>out", ["B002ZZT0,EUR,2000000000.00", "B003ZZT0,EUR,9000000000.00"], "--queue", "--priority", "urgent");
   await ui.waitForText("#members li", /B001ZZT0.*2 queued/);
+  await ui.waitForText("#waiting-count", "2 queued");
   await ui.lookUpReceipt("0", "", /0 of 2 settled, 2 queued.*may wait with urgent priority.*a later resolution has its final outcome/);
 
   await submitRows(cluster, "B002ZZT0", "back", ["B001ZZT0,EUR,2000000000.00"], "--queue");
@@ -23,6 +24,7 @@ export async function testQueue(cluster, ui) {
   await cluster.runMeridel("queue", "cancel", ...getConfig("B001ZZT0"), "--batch-id", "<i>out");
   await ui.lookUpReceipt("3", "", /Queue cancellation by B001ZZT0.*the waiting transfers of position 0/);
   await ui.lookUpReceipt("4", "", /Resolution of the queue of B001ZZT0.*0 of 1 settled.*position 0, transfer 2.*cancelled/);
+  await ui.waitForText("#recent li", "0 of 1 settled, 1 cancelled");
   const terms = ["--trade-id", "<b>FX", "--receive-currency", "USD", "--receive-amount", "9999999999999999.99"];
   await submitRows(cluster, "B003ZZT0", "leg", ["B001ZZT0,EUR,1.00"], ...terms);
   await ui.lookUpReceipt("5", "", /leg of trade <b>FX for 9,999,999,999,999,999.99 USD/);

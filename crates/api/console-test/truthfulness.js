@@ -61,6 +61,7 @@ async function testRevokedToken(cluster, ui) {
   await ui.page.route(/v1\/|metrics/, (route) => route.fulfill({ status: 401, json: { code: "unauthorized", message: "no valid token" } }));
   await ui.waitForText("#token-status", "no longer accepted");
   await ui.waitUntil(async () => !(await ui.page.textContent("#flags")).includes("B003ZZT0"));
+  assert.ok(await ui.page.isVisible("#sign-out"), "nothing removes the entries that the token has loaded");
   await ui.page.unrouteAll({ behavior: "ignoreErrors" });
 }
 
@@ -79,7 +80,7 @@ async function testOutage(cluster, ui) {
   for (const bank of ["B003ZZT0", "B004ZZT0"]) cluster.signalNode(bank, "SIGKILL");
   await assert.rejects(cluster.runMeridel("status", ...CLIENT_CONFIG, "--timeout-s", "2"));
   await ui.waitForRefresh();
-  assert.match(await ui.page.textContent("#waiting-count"), /^0 waiting/);
+  assert.match(await ui.page.textContent("#waiting-count"), /^0 unordered/);
 }
 
 async function testDownload(cluster, ui) {

@@ -27,7 +27,7 @@ let overviewRefresh = Promise.resolve();
 const TOKEN_CHECK_FAILURE = "The node could not check the token. Try again.";
 const describeSession = () => (session.role ? `Signed in with the ${session.role} token.` : "");
 
-function renderFigures({ status, available_voter_count, waiting_entry_count }) {
+function renderFigures({ status, available_voter_count, waiting_entry_count, waiting_counts }) {
   const margin = available_voter_count - status.quorum;
   setText("epoch", formatNumber(status.epoch));
   const hasProblem = (problemName) => overview.problems.some(({ name }) => name === problemName);
@@ -45,7 +45,9 @@ function renderFigures({ status, available_voter_count, waiting_entry_count }) {
   setText("exclusions-left", status.exclusions_left, ["danger", "warning", "warning"][status.exclusions_left] ?? "");
   setText("exclusion-floor", `halts below ${3 * status.fault_bound + 1} voters`);
   setText("ledger-size", formatNumber(status.ledger_size));
-  setText("waiting-count", `${formatNumber(waiting_entry_count)} waiting · rules version ${status.rules_version}`);
+  const queuedCount = Object.values(waiting_counts).reduce((sum, count) => sum + count, 0);
+  setText("waiting-count", `${formatNumber(waiting_entry_count)} unordered · ${formatNumber(queuedCount)} queued`);
+  setText("rules-version", `rules version ${status.rules_version}`);
 }
 
 function createBanner({ name, is_critical, title, reason, next_step }) {
@@ -120,7 +122,7 @@ function renderSession(text, tone) {
 }
 
 function clearTokenCheckFailure() {
-  if (getElement("token-status").textContent === TOKEN_CHECK_FAILURE) renderSession(describeSession(), "");
+  if (getElement("token-status").textContent.startsWith(TOKEN_CHECK_FAILURE)) renderSession(describeSession(), "");
 }
 
 function clearEntries() {
@@ -147,7 +149,9 @@ async function loadOverview() {
     // The node has reloaded its tokens. A loopback listener still answers without one.
     if (session.token === token) signOut();
     setChildren("flags");
-    renderSession("The token is no longer accepted.", "danger");
+    renderSession("The token is no longer accepted, so you are signed out.", "danger");
+    // The page still shows what the token has loaded, and this button removes that.
+    getElement("sign-out").hidden = false;
   }
 }
 
@@ -207,12 +211,13 @@ getElement("token-form").addEventListener("submit", async (event) => {
   event.preventDefault();
   const token = getElement("token").value.trim();
   getElement("token").value = "";
-  if (!token) return setText("token-status", "Enter a token.", "danger");
+  const reportFailure = (text) => setText("token-status", `${text} ${describeSession()}`.trim(), "danger");
+  if (!token) return reportFailure("Enter a token.");
   try {
     if (await signIn(token)) renderSession(describeSession(), "");
-    else setText("token-status", "That is not one of this node's tokens.", "danger");
+    else reportFailure("That is not one of this node's tokens.");
   } catch {
-    setText("token-status", TOKEN_CHECK_FAILURE, "danger");
+    reportFailure(TOKEN_CHECK_FAILURE);
   }
 });
 
@@ -233,6 +238,11 @@ const BUTTON_HANDLERS = {
     selectedBank = bank;
     renderMembers(overview, history, selectedBank);
     getElement("member-history").focus();
+  },
+  "hide-member": (bank) => {
+    selectedBank = null;
+    renderMembers(overview, history, selectedBank);
+    document.querySelector(`#members [data-value="${bank}"]`)?.focus();
   },
   "show-receipt": async (position) => {
     [getElement("receipt-key").value, getElement("receipt-debtor").value] = [position, ""];

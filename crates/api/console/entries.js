@@ -119,9 +119,14 @@ function summarizeBatch(body) {
 
 function summarizeResolution({ transfers }) {
   const debtors = [...new Set(transfers.map(({ debtor }) => debtor))];
+  const outcomes = transfers.map(({ outcome }) => outcome);
+  const { verdict, tone } = summarizeOutcomes(outcomes);
+  const describeCause = (cause) => `${formatNumber(outcomes.filter((outcome) => outcome === cause).length)} ${formatName(cause)}`;
+  const causes = [...new Set(outcomes)].filter((outcome) => outcome !== "settled").map(describeCause);
   return {
     subject: debtors.length === 1 ? `Resolution of the queue of ${debtors[0]}` : `Resolution of the queues of ${formatNumber(debtors.length)} banks`,
-    ...summarizeOutcomes(transfers.map(({ outcome }) => outcome)),
+    verdict: [verdict, ...causes].join(", "),
+    tone,
     banks: debtors,
     excluded: [],
   };

@@ -21,7 +21,8 @@ async function fetchReceipt(key, debtorText, status) {
   const debtor = debtorText.toUpperCase().replace(/^(.{8})XXX$/, "$1");
   if (!key) throw new Error("Enter a position or a batch id.");
   if (!debtor && !POSITION_PATTERN.test(key)) throw new Error("A position is a whole number. For a batch id, enter its debtor's BIC too.");
-  if (debtor && ![status, ...status.peers].some(({ bank }) => bank === debtor)) throw new Error(`No member has the BIC ${debtor}.`);
+  // `peers` omits the members without a node, and `allowances` has all.
+  if (debtor && ![status, ...status.peers, ...status.allowances].some(({ bank }) => bank === debtor)) throw new Error(`No member has the BIC ${debtor}.`);
   const position = Number(key.replace(/\D/g, ""));
   const range = status.ledger_size ? `The last position is ${formatNumber(status.ledger_size - 1)}.` : "The ledger is empty.";
   const notFoundMessage = debtor

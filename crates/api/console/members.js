@@ -1,6 +1,6 @@
 // The members, and the history of the selected one.
 
-import { createButton, createElement, createNote, formatBytes, formatName, formatNumber, formatTime, getElement, setChildren } from "./dom.js";
+import { createButton, createElement, createNote, formatBytes, formatName, formatNumber, formatTime, getElement, setChildren, setText } from "./dom.js";
 import { createEntryList } from "./entries.js";
 
 /** Returns the tone and the lines of a member: its role and its node's state, then any exclusion's cause and time. */
@@ -24,21 +24,25 @@ function describeMember({ bank, is_voter, state, round_trip_us }, { status, unav
     : isExcluded && history.listDecisions(bank).find(({ excluded }) => excluded.includes(bank));
   if (decision) lines.push(decision.cause, `${formatTime(decision.timeMs).slice(0, -3)} UTC`);
   // A member without a vote need not run a node.
-  const isWithoutNode = !is_voter && state === "disconnected";
+  const isWithoutNode = !is_voter && ["disconnected", "no_node"].includes(state);
   const healthyTone = { leader: "accent", voter: "good", observer: "neutral" }[role];
   return { tone: isExcluded || refusal || controls ? "danger" : isHealthy || isWithoutNode ? healthyTone : "warning", lines };
 }
 
-function describeHistory(bank, status, history) {
+function describeHistory(bank, { status, restricted_members }, history) {
   const allowance = status.allowances.find((allowance) => allowance.bank === bank);
   const decisions = history.listDecisions(bank);
   const incompleteNote = history.error ? `The history is incomplete: ${history.error.message}.` : "Loading the history.";
+  // The ledger's state has no position for a suspension, so an old one's motion is not among the decisions.
+  const controls = restricted_members[bank];
+  const restrictions = [controls?.is_suspended && "suspended", Number.isInteger(controls?.freeze_position) && `frozen since position ${controls.freeze_position}`].filter(Boolean);
   return [
-    createElement("h3", "", `History of ${bank}`),
+    createElement("div", "heading", createElement("h3", "", `History of ${bank}`), createButton("hide-member", bank, "Close")),
+    restrictions.length ? createElement("p", "danger", `It is ${restrictions.join(" and ")}. If that motion is not recent, meridel history lists it.`) : "",
     allowance ? createNote(`Allowance: ${formatBytes(allowance.used_bytes)} of ${formatBytes(allowance.daily_bytes)} used today.`) : "",
-    decisions.length ? createEntryList(decisions) : "",
+    decisions.length ? createElement("div", "scroll", createEntryList(decisions)) : "",
     history.isComplete ? "" : createNote(incompleteNote),
-    history.isComplete && !decisions.length ? createNote("No recent proof or motion concerns this member.") : "",
+    history.isComplete && !decisions.length && !restrictions.length ? createNote("No recent proof or motion concerns this member.") : "",
   ];
 }
 
@@ -52,10 +56,10 @@ function renderUnavailableVoters({ unavailable_voters, problems }) {
 export function renderMembers(overview, history, selectedBank) {
   const { status } = overview;
   renderUnavailableVoters(overview);
-  // Thousands of members can have no node, so only the frozen and suspended ones get a tile.
+  // Thousands of members can have no node, so only those with a restriction or waiting transfers get a tile.
   const nodes = [status, ...status.peers];
   const banksWithNodes = new Set(nodes.map(({ bank }) => bank));
-  const otherBanks = Object.keys(overview.restricted_members).filter((bank) => !banksWithNodes.has(bank));
+  const otherBanks = Object.keys({ ...overview.restricted_members, ...overview.waiting_counts }).filter((bank) => !banksWithNodes.has(bank));
   const others = otherBanks.map((bank) => ({ bank, is_voter: false, state: "no_node" }));
   const members = [...nodes, ...others].sort((left, right) => left.bank.localeCompare(right.bank));
   const items = members.map((member) => {
@@ -64,6 +68,8 @@ export function renderMembers(overview, history, selectedBank) {
     return createElement("li", tone, createButton("show-member", member.bank, createElement("b", "", member.bank), ...spans));
   });
   setChildren("members", ...items);
+  const omittedCount = Math.max(0, status.allowances.length - members.length);
+  setText("member-note", `As this node sees them${omittedCount ? `, apart from ${formatNumber(omittedCount)} without a node` : ""}. Select one for its history.`);
   getElement("member-history").hidden = !selectedBank;
-  if (selectedBank) setChildren("member-history", ...describeHistory(selectedBank, status, history));
+  if (selectedBank) setChildren("member-history", ...describeHistory(selectedBank, overview, history));
 }

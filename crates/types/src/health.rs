@@ -209,26 +209,36 @@ impl NodeStatus {
             reason: "its transfers that did not settle have used their limit for this minute".into(),
             next_step: "stop the sender of the failing transfers, and wait for the next minute",
         }));
-        let exclusion = self.excluded.contains(&self.bank).then(|| Problem {
+        let (controls, is_excluded) = (self.get_controls(self.bank), self.excluded.contains(&self.bank));
+        // What a banner says that the bank can still do must hold under the other banners too.
+        let remaining_rights = match (controls.is_suspended, controls.freeze_position) {
+            (true, _) => "reads",
+            (false, Some(_)) => "receives and reads",
+            (false, None) => "pays, receives and reads",
+        };
+        let exclusion = is_excluded.then(|| Problem {
             name: "bank_excluded",
             is_critical: true,
             title: "This bank is excluded",
-            reason: format!("{} has lost its vote; it still pays, receives and reads", self.bank),
+            reason: format!("{} has lost its vote; it still {remaining_rights}", self.bank),
             next_step: "run `meridel members`, and follow \"Your bank is flagged\" in docs/runbooks.md",
         });
-        let controls = self.get_controls(self.bank);
         let freeze = controls.freeze_position.map(|position| Problem {
             name: "bank_frozen",
             is_critical: true,
             title: "This bank is frozen",
-            reason: format!("since position {position}, every transfer of {} is rejected; it still receives", self.bank),
+            reason: format!("since position {position}, every transfer of {} is rejected; it still {remaining_rights}", self.bank),
             next_step: "follow \"The payment key is stolen\" in docs/runbooks.md, which ends with `meridel unfreeze`",
         });
         let suspension = controls.is_suspended.then(|| Problem {
             name: "bank_suspended",
             is_critical: true,
             title: "This bank is suspended",
-            reason: format!("every transfer from or to {} is rejected; it keeps its vote", self.bank),
+            reason: format!(
+                "every transfer from or to {} is rejected{}",
+                self.bank,
+                if self.is_voter && !is_excluded { "; it keeps its vote" } else { "" }
+            ),
             next_step: "only a quorum ends that, with the motion `reinstate`",
         });
         let readiness = self.check_readiness().err().map(|error| Problem {
