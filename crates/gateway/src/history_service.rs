@@ -20,6 +20,7 @@ const QUERY_THREAD_COUNT: usize = 2;
 /// A lookup holds up to 20 MB.
 const MAX_LOOKUP_COUNT: usize = 16;
 const LOOKUP_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_RETURN_CHECK_COUNT: usize = 16;
 const RETURN_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Statements in temporary files that their clients have yet to read.
 const MAX_STATEMENT_COUNT: usize = 16;
@@ -34,6 +35,7 @@ pub(crate) struct HistoryService {
     feed_permits: Arc<Semaphore>,
     lookup_permits: Arc<Semaphore>,
     statement_permits: Arc<Semaphore>,
+    return_permits: Semaphore,
 }
 
 pub(crate) fn convert_index_error(error: IndexError) -> Error {
@@ -61,7 +63,15 @@ impl HistoryService {
         let [feed_permits, lookup_permits, statement_permits] =
             [MAX_FEED_COUNT, MAX_LOOKUP_COUNT, MAX_STATEMENT_COUNT]
                 .map(|count| Arc::new(Semaphore::new(count)));
-        Ok(Self { feed_index, query_index, query_runtime, feed_permits, lookup_permits, statement_permits })
+        Ok(Self {
+            feed_index,
+            query_index,
+            query_runtime,
+            feed_permits,
+            lookup_permits,
+            statement_permits,
+            return_permits: Semaphore::new(MAX_RETURN_CHECK_COUNT),
+        })
     }
 
     /// Runs `query` on the query threads. Dropping the future cancels it.
@@ -79,10 +89,11 @@ impl HistoryService {
         original_uetr: Uetr,
         transfer: Transfer,
     ) -> Result<Result<(), Rejection>> {
-        let _permit = self.acquire_lookup_permit().await?;
-        let check = self.run_query(|index| async move {
-            index.check_return(original_uetr, &transfer).await.map_err(convert_index_error)
-        });
+        // A return is a payment, so it waits for no lookup.
+        let check = async {
+            let _permit = self.return_permits.acquire().await;
+            self.feed_index.check_return(original_uetr, &transfer).await.map_err(convert_index_error)
+        };
         let result = tokio::time::timeout(RETURN_CHECK_TIMEOUT, check).await.ok();
         Ok(result
             .with_context(|| format!("the ledger has not answered within {RETURN_CHECK_TIMEOUT:?}"))??)

@@ -17,7 +17,7 @@ from typing import TypeVar
 from . import merkle
 from .client import Client, skip_nodes
 from .codec import decode, report_malformed
-from .errors import InvalidDataError, require
+from .errors import InvalidDataError, NoAnswerError, require
 from .formats import BatchResult, Entry, Outcome, Transfer
 from .index_files import POSITION_BYTES, DamagedSegmentError, IndexSnapshot, encode_position, open_snapshot
 from .movements import Movement, list_movements, list_transfers
@@ -263,30 +263,52 @@ class History:
         """Returns the transfer that pays `amount` of a credit back to `creditor`. A retry must reuse it.
 
         It raises InvalidDataError with the code `original_not_found` or `amount_exceeds_original`. After
-        another return of that credit, the code is `duplicate_transfer` or `repeated_identifier`.
+        another return of that credit, the code is `duplicate_transfer` or `repeated_identifier`. It raises
+        NoAnswerError instead if the refusal depends on a ledger time that is ahead of the local clock.
         """
         bank, uetr = self.client.bank, uuid.uuid5(original_uetr, f"return/{creditor}")
-        start_ms = self.client.read_state().certificate.header.ledger.time_ms - _RETURN_PERIOD_DAYS * _DAY_MS
-        for earlier in self._list_settled(uetr, bank, start_ms):
-            is_same = (earlier.transfer.currency, earlier.transfer.amount) == (currency, amount)
-            code = "duplicate_transfer" if is_same else "repeated_identifier"
-            raise InvalidDataError(code, f"UETR {original_uetr} was returned at position {earlier.position}")
-        transfers = (match.transfer for match in self._list_settled(original_uetr, creditor, start_ms))
-        amounts = [
-            other.amount for other in transfers if (other.creditor, other.currency) == (bank, currency)
+        time_ms, confirmed_ms = self._run_query(lambda view: (view.time_ms, view.confirmed_time_ms), False)
+        credits = [
+            match
+            for match in self._list_settled(original_uetr, creditor, bank)
+            if match.transfer.currency == currency
         ]
-        cause = f"no {currency} transfer with UETR {original_uetr} has settled from {creditor} to {bank}"
-        require(amounts, "original_not_found", f"{cause} in the last {_RETURN_PERIOD_DAYS} days")
-        cause = f"amount is {amount}, and that of the original is {max(amounts)}"
-        require(amount <= max(amounts), "amount_exceeds_original", cause)
-        return Transfer(creditor, currency, amount, f"RTN/{original_uetr}", uetr)
+        returns = list(self._list_settled(uetr, bank, creditor))
 
-    def _list_settled(self, uetr: uuid.UUID, debtor: str, start_ms: int) -> Iterator[TransferMatch]:
+        def find_refusal(time_ms: int) -> tuple[str, str] | None:
+            start_ms = time_ms - _RETURN_PERIOD_DAYS * _DAY_MS
+            originals = [match for match in credits if match.time_ms >= start_ms]
+            for earlier in returns:
+                # After a reset of ledger time, a return can have an earlier time than its original.
+                if earlier.time_ms >= start_ms or (originals and earlier.position > originals[0].position):
+                    is_same = (earlier.transfer.currency, earlier.transfer.amount) == (currency, amount)
+                    code = "duplicate_transfer" if is_same else "repeated_identifier"
+                    return code, f"UETR {original_uetr} was returned at position {earlier.position}"
+            if not originals:
+                cause = f"no {currency} transfer with UETR {original_uetr} has settled from {creditor}"
+                return "original_not_found", f"{cause} to {bank} in the last {_RETURN_PERIOD_DAYS} days"
+            limit = max(match.transfer.amount for match in originals)
+            cause = f"amount is {amount}, and that of the original is {limit}"
+            return ("amount_exceeds_original", cause) if amount > limit else None
+
+        refusal = find_refusal(time_ms)
+        if refusal is None:
+            return Transfer(creditor, currency, amount, f"RTN/{original_uetr}", uetr)
+        if refusal != find_refusal(confirmed_ms):
+            cause = f"ledger time is {time_ms} ms, which is ahead of this machine's clock"
+            raise NoAnswerError("unavailable", cause, {})
+        raise InvalidDataError(*refusal)
+
+    def _list_settled(self, uetr: uuid.UUID, debtor: str, creditor: str) -> Iterator[TransferMatch]:
         cursor: int | None = 0
         while cursor is not None:
             page = self.find_transfers(uetr=uetr, cursor=cursor)
             for match in page.transfers:
-                if (match.debtor, match.outcome) == (debtor, Outcome.SETTLED) and match.time_ms >= start_ms:
+                if (match.debtor, match.transfer.creditor, match.outcome) == (
+                    debtor,
+                    creditor,
+                    Outcome.SETTLED,
+                ):
                     yield match
             cursor = page.next_cursor
 

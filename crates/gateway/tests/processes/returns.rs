@@ -2,7 +2,7 @@
 
 use meridel_index::HistoryIndex;
 use meridel_iso20022::Reason;
-use meridel_types::{BankId, testing::get_euro};
+use meridel_types::{BankId, Batch, testing::get_euro};
 
 use crate::fixture::*;
 
@@ -115,4 +115,32 @@ fn library_builds_one_return_of_a_credit() {
             [Err(Reason::DuplicateTransfer), Err(Reason::RepeatedIdentifier)]
         );
     });
+}
+
+#[apply(register_test!)]
+fn return_gets_no_final_refusal_and_no_second_payment_from_a_wrong_ledger_time() {
+    let mut cluster = Cluster::start_at_noon();
+    cluster.submit_batch(cluster.build_batch("before", &[(1, 500)]));
+    cluster.advance_clock(365 * DAY_S);
+    let batch = Batch {
+        date: get_later_date(365),
+        expires_at_ms: u64::MAX,
+        ..cluster.build_batch("ahead", &[(2, 500)])
+    };
+    assert_eq!(cluster.submit_batch(batch).entry.count_settled_transfers(), 1);
+    cluster.advance_clock(-365 * DAY_S);
+    let gateway = cluster.start_gateway(1);
+    let answer = gateway.post_xml("", &build_return("first", 1, 5, 0));
+    assert!(answer.status == 503 && answer.text.contains("ahead"), "{answer:?}");
+    cluster.reset_time(&gateway);
+    assert_answer(&gateway, &build_return("first", 1, 5, 0), (200, "ACSC"));
+    assert_answer(&gateway, &build_return("second", 2, 5, 0), (200, "ACSC"));
+    drop(gateway);
+
+    cluster.advance_clock(95 * DAY_S);
+    std::fs::remove_dir_all(cluster.get_journal_path(1).parent().unwrap()).unwrap();
+    let gateway = cluster.start_gateway(1);
+    assert_answer(&gateway, &build_return("again", 2, 5, 95), (409, "AM05"));
+    assert_answer(&gateway, &build_return("second", 2, 5, 0), (200, "ACSC"));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE);
 }
