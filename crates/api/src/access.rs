@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow};
 use meridel_keystore::KeystoreError;
 use meridel_types::{BankId, Error, ErrorCode, Genesis, Hash, PublicKey, api::Request, is_loopback_address};
 
-use crate::ApiConfig;
+use crate::{ApiConfig, timed_read::read_files_with_timeout};
 
 /// The digest of a bearer token. The time that comparing digests takes says nothing about the token.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,13 +24,15 @@ impl TokenDigest {
         Ok(Self::new(&meridel_keystore::read_token(path)?))
     }
 
-    /// Adds a failure for each file that is missing or invalid. A reload must revoke its token all the same.
-    pub fn read_usable<'a>(
-        paths: impl IntoIterator<Item = &'a PathBuf>,
-        failures: &mut Vec<anyhow::Error>,
-    ) -> Vec<Self> {
-        let results = paths.into_iter().map(|path| Self::read(path).context("a token is not accepted"));
-        results.filter_map(|result| result.map_err(|error| failures.push(error)).ok()).collect()
+    /// Returns `None`, and adds a failure, for each file that is missing, invalid or not read within 5 s. A reload
+    /// must revoke its token all the same.
+    pub fn read_usable(paths: Vec<PathBuf>, failures: &mut Vec<anyhow::Error>) -> Vec<Option<Self>> {
+        let results = read_files_with_timeout(paths, Self::read).into_iter();
+        results
+            .map(|result| {
+                result.context("a token is not accepted").map_err(|error| failures.push(error)).ok()
+            })
+            .collect()
     }
 
     /// Returns the first of `failures` that must stop a server's start. Deleting a token's file is a way
@@ -108,8 +110,10 @@ impl AccessPolicy {
         own_bank: BankId,
         failures: &mut Vec<anyhow::Error>,
     ) -> Self {
-        let mut operator_token = TokenDigest::read_usable(&config.operator_token, failures).pop();
-        let client_tokens = TokenDigest::read_usable(&config.client_tokens, failures);
+        let paths = config.operator_token.iter().chain(&config.client_tokens).cloned();
+        let mut tokens = TokenDigest::read_usable(paths.collect(), failures).into_iter();
+        let mut operator_token = config.operator_token.as_ref().and_then(|_| tokens.next().flatten());
+        let client_tokens = Vec::from_iter(tokens.flatten());
         if operator_token.take_if(|token| client_tokens.contains(token)).is_some() {
             failures
                 .push(anyhow!("api.client_tokens contains the operator token; give clients another token"));

@@ -19,6 +19,7 @@ mod retry;
 mod runtime_thread;
 mod stream;
 mod thread_times;
+mod timed_read;
 mod volumes;
 pub mod web;
 
@@ -33,6 +34,7 @@ use meridel_types::{BankId, Error, Genesis, MemberRecord, SecretKey};
 pub use reload::{ReloadRequest, listen_for_reloads, request_reload};
 pub use runtime_thread::RuntimeThread;
 use rustls::ServerConfig;
+pub use timed_read::read_file_with_timeout;
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use meridel_api::{
-    ReloadRequest,
+    ReloadRequest, read_file_with_timeout,
     web::{ServerCertificate, ServerConfig, TlsSlot, TokenDigest},
 };
 use meridel_types::{Error, ErrorCode};
@@ -79,12 +79,11 @@ impl Credentials {
 /// Leaves out each token that cannot be used, and adds the cause to `failures`.
 fn read_tokens(config: &GatewayConfig, failures: &mut Vec<anyhow::Error>) -> Vec<Arc<Token>> {
     let mut tokens: Vec<Arc<Token>> = Vec::new();
+    let paths = config.tokens.iter().chain(&config.read_tokens).map(|name| config.directory.join(name));
+    let mut digests = TokenDigest::read_usable(paths.collect(), failures).into_iter();
     for (names, may_pay) in [(&config.tokens, true), (&config.read_tokens, false)] {
         for name in names {
-            let Some(digest) = TokenDigest::read_usable([&config.directory.join(name)], failures).pop()
-            else {
-                continue;
-            };
+            let Some(digest) = digests.next().flatten() else { continue };
             let has_limits = |name| config.limits.contains_key(name);
             if let Some(other) = tokens.iter().find(|other| other.digest == digest && other.name != *name)
                 && (has_limits(name) || has_limits(&other.name))
@@ -113,7 +112,7 @@ fn read_certificate(config: &GatewayConfig) -> Result<Option<(ServerConfig, i64)
     Ok(Some((certificate.config, expiry_s)))
 }
 
-/// No failure delays a revocation: afterwards only the tokens that could be read are accepted.
+/// No failure prevents a revocation: afterwards only the tokens that could be read are accepted.
 pub(crate) async fn serve_reloads(
     mut requests: mpsc::Receiver<ReloadRequest>,
     config_path: &Path,
@@ -141,7 +140,7 @@ fn reload_credentials(
     tls_slot: &TlsSlot,
 ) -> Vec<anyhow::Error> {
     let mut failures = Vec::new();
-    match GatewayConfig::read(config_path) {
+    match read_file_with_timeout(config_path, GatewayConfig::read) {
         Ok(new_config) => *config = new_config,
         Err(error) => failures.push(error.context("the previous list of credential files stays in use")),
     }

@@ -101,7 +101,8 @@ async fn run_until_signal(
     let serve_reloads = move || {
         while let Some(reload) = reloads.blocking_recv() {
             let _runtime = runtime.enter();
-            let config = NodeConfig::read(&config_path).map(|config| config.api);
+            let config =
+                meridel_api::read_file_with_timeout(&config_path, |path| Ok(NodeConfig::read(path)?.api));
             reload.report_result(&reloader.reload_credentials(config));
         }
     };

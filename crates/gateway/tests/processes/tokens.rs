@@ -230,3 +230,27 @@ fn blocked_file_in_a_reload_stops_no_request() {
         file.write_all(CONFIG.as_bytes()).unwrap();
     });
 }
+
+#[apply(register_test!)]
+fn token_file_that_hangs_prevents_no_revocation() {
+    let cluster = Cluster::create();
+    let directory = cluster.devnet.get_node(0).get_directory();
+    create_private_file(&directory.join("other.token"), OTHER_TOKEN.as_bytes()).unwrap();
+    let config = CONFIG.replace("['pay.token']", "['other.token', 'pay.token']");
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    // Opening a FIFO blocks until it has a writer.
+    let replace_with_fifo = |path: &std::path::Path| {
+        fs::remove_file(path).unwrap();
+        assert!(
+            std::process::Command::new("mkfifo").args(["-m", "600"]).arg(path).status().unwrap().success()
+        );
+    };
+    replace_with_fifo(&directory.join("other.token"));
+    replace_with_fifo(&gateway.get_config_path());
+    fs::remove_file(directory.join("pay.token")).unwrap();
+    let causes = gateway.reload_credentials().unwrap_err();
+    assert!(causes.contains("other.token within") && causes.contains("gateway.toml within"), "{causes}");
+    let statuses = [PAY_TOKEN, OTHER_TOKEN, READ_TOKEN]
+        .map(|token| Caller { token, ..gateway.clone() }.get_path("/v1/backlog").status);
+    assert_eq!(statuses, [401, 401, 200]);
+}
