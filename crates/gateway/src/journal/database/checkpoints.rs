@@ -1,5 +1,8 @@
 //! Copies SQLite's write-ahead log into the database behind the commits. SQLite's own checkpoint would stop
 //! them for as long as that takes.
+//!
+//! The log keeps every earlier version of a page, and so the customer data of a deleted request, until it is
+//! truncated.
 
 use std::{
     fs::File,
@@ -11,6 +14,7 @@ use std::{
 use anyhow::Result;
 use rusqlite::Connection;
 
+use super::LOCK_TIMEOUT;
 use crate::journal::store::Job;
 
 /// Rare checkpoints skip the pages that the log and the attachments have used again meanwhile.
@@ -28,6 +32,8 @@ pub struct Checkpoints {
     database_file: Arc<File>,
     job: Option<Job<()>>,
     next_poll: Instant,
+    truncation_interval: Duration,
+    next_truncation: Instant,
     wake: Arc<dyn Fn() + Send + Sync>,
 }
 
@@ -38,8 +44,36 @@ fn run_checkpoint(connection: &Connection, mode: &str) -> Result<(i64, i64)> {
 }
 
 impl Checkpoints {
-    pub fn new(path: &Path, database_file: Arc<File>, wake: Arc<dyn Fn() + Send + Sync>) -> Self {
-        Self { path: path.into(), database_file, job: None, next_poll: Instant::now(), wake }
+    pub fn new(
+        path: &Path,
+        database_file: Arc<File>,
+        truncation_interval: Duration,
+        wake: Arc<dyn Fn() + Send + Sync>,
+    ) -> Self {
+        let (next_poll, next_truncation) = (Instant::now(), Instant::now() + truncation_interval);
+        Self {
+            path: path.into(),
+            database_file,
+            job: None,
+            next_poll,
+            truncation_interval,
+            next_truncation,
+            wake,
+        }
+    }
+
+    /// Returns how long an idle worker may wait before it calls [`Self::advance`].
+    pub fn get_idle_timeout(&self) -> Duration {
+        self.next_truncation.saturating_duration_since(Instant::now()).max(RETRY_DELAY)
+    }
+
+    /// Empties the log, unless a reader such as a backup needs it. Call it between transactions.
+    pub fn truncate_log(&mut self, connection: &Connection) -> Result<()> {
+        // Payments must not wait for that reader.
+        connection.busy_timeout(Duration::ZERO)?;
+        let is_busy: bool = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
+        self.next_truncation = Instant::now() + if is_busy { RETRY_DELAY } else { self.truncation_interval };
+        Ok(connection.busy_timeout(LOCK_TIMEOUT)?)
     }
 
     /// Call it between transactions.
@@ -47,13 +81,18 @@ impl Checkpoints {
         if let Some(job) = self.job.take_if(|job| job.is_finished()) {
             job.wait_for_result()?;
             let (_, remaining_count) = run_checkpoint(connection, "PASSIVE")?;
+            if Instant::now() >= self.next_truncation {
+                self.truncate_log(connection)?;
+            }
             self.next_poll = Instant::now() + if remaining_count > 0 { RETRY_DELAY } else { POLL_INTERVAL };
         }
         if self.job.is_some() || Instant::now() < self.next_poll {
             return Ok(());
         }
         self.next_poll = Instant::now() + POLL_INTERVAL;
-        if let (CHECKPOINT_FRAME_COUNT.., 1..) = run_checkpoint(connection, "NOOP")? {
+        if Instant::now() >= self.next_truncation
+            || matches!(run_checkpoint(connection, "NOOP")?, (CHECKPOINT_FRAME_COUNT.., 1..))
+        {
             let (path, database_file) = (Arc::clone(&self.path), Arc::clone(&self.database_file));
             let copy_frames = move |_: &_| {
                 let connection = Connection::open(path)?;

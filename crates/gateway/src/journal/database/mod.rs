@@ -101,7 +101,14 @@ impl Database {
             .map_err(|error| describe_failure(path, error))?;
         let ((exit_sender, exit), sync_sender) = (oneshot::channel(), sender.clone());
         let run = move || {
-            let result = Worker::run_messages(opened, &files, is_gateway, messages, sync_sender);
+            let result = Worker::run_messages(
+                opened,
+                &files,
+                is_gateway,
+                limits.truncation_interval,
+                messages,
+                sync_sender,
+            );
             let _ =
                 exit_sender.send(result.map_err(|error| describe_failure(files.get_database_path(), error)));
         };
@@ -153,15 +160,20 @@ impl Database {
 
 /// `RECOVERY_STEP` discards the held payments, so it is left out for a cause that leaves the journal intact.
 fn describe_failure(path: &Path, error: anyhow::Error) -> anyhow::Error {
-    use std::io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+    use std::io::ErrorKind::{InvalidData, NotFound, Other, UnexpectedEof};
 
-    use rusqlite::ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, ReadOnly, SystemIoFailure};
+    use rusqlite::ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, OutOfMemory, ReadOnly, SystemIoFailure};
     let sqlite_code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
-    let io_kind = error.downcast_ref().map(std::io::Error::kind);
+    // Every other error of the system, such as a lack of file descriptors, says nothing about the files' content.
+    let is_system_error =
+        |cause: &std::io::Error| !matches!(cause.kind(), InvalidData | NotFound | Other | UnexpectedEof);
     let may_be_intact = error.is::<LockTimeout>()
         || error.is::<ConversionRefusal>()
-        || matches!(sqlite_code, Some(CannotOpen | DatabaseBusy | DiskFull | ReadOnly | SystemIoFailure))
-        || matches!(io_kind, Some(PermissionDenied | QuotaExceeded | ReadOnlyFilesystem | StorageFull));
+        || matches!(
+            sqlite_code,
+            Some(CannotOpen | DatabaseBusy | DiskFull | OutOfMemory | ReadOnly | SystemIoFailure)
+        )
+        || error.downcast_ref().is_some_and(is_system_error);
     let advice = if may_be_intact { String::new() } else { format!(" ({RECOVERY_STEP})") };
     error.context(format!("cannot use the journal {}{advice}", path.display()))
 }

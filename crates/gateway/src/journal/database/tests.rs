@@ -12,6 +12,7 @@ const SMALL_LIMITS: Limits = Limits {
     small_memtable_bytes: 1000,
     min_value_file_bytes: 1000,
     min_tombstone_count: 20,
+    truncation_interval: std::time::Duration::from_secs(60),
 };
 
 fn open_database(path: &Path, lock: Option<&GatewayLock>) -> (Database, DatabaseExit) {
@@ -63,6 +64,9 @@ fn full_disk_gets_no_advice_to_discard_the_journal() {
     for (error, expected) in [
         (build_error(ffi::SQLITE_FULL), false),
         (anyhow::Error::from(std::io::Error::from(std::io::ErrorKind::StorageFull)), false),
+        // EMFILE
+        (std::io::Error::from_raw_os_error(24).into(), false),
+        (std::io::Error::from(std::io::ErrorKind::NotFound).into(), true),
         (build_error(ffi::SQLITE_CORRUPT), true),
     ] {
         let message = describe_failure(Path::new("journal"), error.context("cannot write")).to_string();
@@ -218,4 +222,34 @@ fn a_flipped_bit_in_an_old_journal_fails_its_conversion_or_changes_no_record() {
         }
     }
     assert!(error_count > offsets.len() / 5, "{error_count} errors");
+}
+
+#[tokio::test]
+async fn deleted_request_leaves_every_file_while_idle_and_at_a_stop() {
+    const NAME: &str = "Private Customer";
+    for truncation_interval in [Duration::from_millis(100), Duration::from_secs(3600)] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("journal.sqlite");
+        let (lock, limits) =
+            (GatewayLock::acquire(&path).unwrap(), Limits { truncation_interval, ..SMALL_LIMITS });
+        let opened = Database::open(&path, 5, Some(&lock), limits, |_, _| Ok(())).unwrap();
+        // Another connection keeps SQLite from deleting the log at the stop.
+        let other = open_database(&path, None);
+        let has_name = || {
+            let mut command = std::process::Command::new("grep");
+            command.args(["-rqF", NAME]).arg(directory.path()).status().unwrap().success()
+        };
+        let build_key = || Table::Requests.build_number_key(1, &[]);
+        opened.0.run_operation(move |records| records.put_value(&build_key(), &NAME)).await.unwrap();
+        assert!(has_name());
+        opened.0.run_operation(move |records| records.remove_key(&build_key())).await.unwrap();
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while truncation_interval.as_secs() == 0 && has_name() {
+            assert!(Instant::now() < deadline, "the idle journal has the name");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        close_database(opened).await;
+        assert!(!has_name());
+        close_database(other).await;
+    }
 }

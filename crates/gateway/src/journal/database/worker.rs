@@ -55,6 +55,7 @@ impl Worker<'_> {
         opened: OpenFiles,
         files: &Files,
         is_gateway: bool,
+        truncation_interval: Duration,
         messages: mpsc::Receiver<Message>,
         sender: mpsc::Sender<Message>,
     ) -> Result<()> {
@@ -63,8 +64,9 @@ impl Worker<'_> {
         let OpenFiles { connection, counter, store } = opened;
         let job_sender = sender.clone();
         let wake = Arc::new(move || _ = job_sender.send(Message::JobEnd));
-        let checkpoints =
-            is_gateway.then(|| Checkpoints::new(files.get_database_path(), Arc::clone(&database_file), wake));
+        let checkpoints = is_gateway.then(|| {
+            Checkpoints::new(files.get_database_path(), Arc::clone(&database_file), truncation_interval, wake)
+        });
         thread::scope(|scope| {
             let mut worker = Worker {
                 connection: &connection,
@@ -91,7 +93,10 @@ impl Worker<'_> {
                 next = self.run_locked(next)?;
             }
         }
-        if self.checkpoints.is_some() || GatewayLock::is_held(self.files.get_database_path()) {
+        if let Some(checkpoints) = &mut self.checkpoints {
+            return checkpoints.truncate_log(self.connection);
+        }
+        if GatewayLock::is_held(self.files.get_database_path()) {
             return Ok(());
         }
         // No gateway does the background work for this command.
@@ -109,7 +114,15 @@ impl Worker<'_> {
     /// Returns `None` once the queue is empty, or with `waits` after any other message.
     fn receive_operation(&mut self, waits: bool) -> Option<Operation> {
         loop {
-            match if waits { self.messages.recv().ok() } else { self.messages.try_recv().ok() }? {
+            let message = match &self.checkpoints {
+                _ if !waits => self.messages.try_recv().ok(),
+                // The transaction after a job also advances the checkpoints.
+                Some(checkpoints) => Some(
+                    self.messages.recv_timeout(checkpoints.get_idle_timeout()).unwrap_or(Message::JobEnd),
+                ),
+                None => self.messages.recv().ok(),
+            };
+            match message? {
                 Message::Operation(operation) => return Some(operation),
                 Message::JobEnd => self.has_finished_job = true,
                 Message::SyncEnd => {}

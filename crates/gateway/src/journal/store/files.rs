@@ -67,7 +67,14 @@ impl Files {
 
     pub fn open_file(&self, kind: FileKind, id: u64) -> Result<File> {
         let path = self.build_file_path(kind, id);
-        File::open(&path).with_context(|| format!("its file {} is damaged or missing", path.display()))
+        File::open(&path).map_err(|error| {
+            let state = if error.kind() == io::ErrorKind::NotFound {
+                "is damaged or missing"
+            } else {
+                "cannot be opened"
+            };
+            anyhow::Error::from(error).context(format!("its file {} {state}", path.display()))
+        })
     }
 
     pub fn create_file(&self, kind: FileKind, id: u64) -> Result<File> {

@@ -63,6 +63,8 @@ pub struct Limits {
     pub min_value_file_bytes: u64,
     /// Fewer tombstones start no merge.
     pub min_tombstone_count: u64,
+    /// How often a gateway empties SQLite's write-ahead log.
+    pub truncation_interval: Duration,
 }
 
 impl Default for Limits {
@@ -72,6 +74,7 @@ impl Default for Limits {
             small_memtable_bytes: 2 << 20,
             min_value_file_bytes: 8 << 20,
             min_tombstone_count: 100_000,
+            truncation_interval: Duration::from_secs(60),
         }
     }
 }

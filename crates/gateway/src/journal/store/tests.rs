@@ -15,6 +15,7 @@ const SMALL_LIMITS: Limits = Limits {
     small_memtable_bytes: 500,
     min_value_file_bytes: 1000,
     min_tombstone_count: 20,
+    truncation_interval: std::time::Duration::from_secs(60),
 };
 
 /// Each four keys share their first 17 bytes, which end with a zero.
