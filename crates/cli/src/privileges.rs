@@ -18,7 +18,10 @@ use meridel_keystore::{
 };
 use meridel_node::NodeConfig;
 use meridel_types::KeyRole;
-use nix::unistd::{Gid, Uid, User, initgroups, setgid, setgroups, setuid};
+use nix::{
+    errno::Errno,
+    unistd::{Gid, Uid, User, initgroups, setgid, setgroups, setuid},
+};
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities, set_keep_capabilities};
 
 use crate::doctor::NODE_CHECKS_ARGUMENT;
@@ -134,7 +137,12 @@ fn prepare_restore(config_path: &Path) -> Result<Option<OtherOwner>> {
 
 fn switch_user(owner: &OtherOwner, keeps_read_access: bool) -> Result<()> {
     let uid = Uid::from_raw(owner.uid);
-    match User::from_uid(uid)? {
+    let user = match User::from_uid(uid) {
+        // getpwuid_r(3) lists these for a user that is not found, as when the last name service is unavailable.
+        Err(Errno::ENOENT | Errno::ESRCH | Errno::EBADF | Errno::EPERM) => None,
+        result => result?,
+    };
+    match user {
         Some(user) => {
             initgroups(&CString::new(user.name)?, user.gid)?;
             setgid(user.gid)?;

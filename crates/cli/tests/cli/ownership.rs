@@ -9,7 +9,7 @@ use std::{
 use meridel_client::{Client, ClientConfig};
 use meridel_devnet::Devnet;
 
-use crate::harness::{READY_TIMEOUT, Workspace, get_config, report_skipped_test};
+use crate::harness::{PROGRAM, READY_TIMEOUT, Workspace, get_config, report_skipped_test};
 
 const PAYER_UID: u32 = 65534;
 const NODE_UID: u32 = 65533;
@@ -148,4 +148,24 @@ fn root_checks_backs_up_and_restores_a_node_beside_a_gateway() {
     assert_eq!(run_script(&workspace, &format!("find banks/B001ZZT0/data ! -uid {NODE_UID}")), "");
     node.start().unwrap();
     node.wait_until_ready(READY_TIMEOUT).unwrap();
+}
+
+#[test]
+fn root_becomes_a_user_without_an_account_while_the_name_service_is_unavailable() {
+    if !Command::new("unshare")
+        .args(["--mount", "--net", "true"])
+        .status()
+        .is_ok_and(|status| status.success())
+    {
+        return report_skipped_test("the test cannot create a mount and a network namespace");
+    }
+    let workspace = Workspace::new();
+    // Without its configuration, hesiod makes getpwuid_r fail with ENOENT.
+    workspace.write_file("nsswitch.conf", "passwd: files hesiod\ngroup: files\n");
+    let generate = format!("{PROGRAM} keys generate --bank SMALDEFF --directory owned --no-node");
+    run_script(&workspace, &format!("chmod 755 . && mkdir -m 700 owned && chown {NODE_UID} owned"));
+    let script =
+        format!("unshare --mount --net sh -ec 'mount --bind nsswitch.conf /etc/nsswitch.conf; {generate}'");
+    run_script(&workspace, &script);
+    assert_eq!(fs::metadata(workspace.get_path("owned/member.json")).unwrap().uid(), NODE_UID);
 }
