@@ -399,7 +399,7 @@ components:
             required: [creditor, currency, amount]
             additionalProperties: false
             properties:
-              creditor: { type: string, description: A BIC }
+              creditor: { type: string, description: "A member's own BIC. An alias is refused." }
               currency: { type: string }
               amount: { type: integer, minimum: 1 }
               reference: { type: [string, "null"], description: Up to 140 bytes }

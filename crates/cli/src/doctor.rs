@@ -4,11 +4,11 @@ mod node;
 
 use std::{ops::RangeInclusive, path::PathBuf, time::Duration};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use futures_util::{StreamExt, stream};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
-use meridel_keystore::{CLIENT_HSM_TIMEOUT, StoredKey, get_role_name};
+use meridel_keystore::{CLIENT_HSM_TIMEOUT, KeyFile, StoredKey, get_role_name};
 use meridel_types::{
     BankId, KeyRole, Member,
     api::{MemberState, NodePhase, NodeStatus},
@@ -396,6 +396,10 @@ async fn check_client_keys(
     member: Option<&Member>,
     is_standby: bool,
 ) -> Result<Finding> {
+    for path in &config.old_access_keys {
+        KeyFile::read_with_owner(path, config.bank, KeyRole::Access)
+            .context("the messages to a key in old_access_keys cannot be read")?;
+    }
     let Some(member) = member else { return warn_if(true, NO_RECORD_DETAIL.into()) };
     let keys = [
         (&config.payment_key, KeyRole::Payment, &member.payment_key),

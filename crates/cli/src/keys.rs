@@ -118,7 +118,7 @@ pub struct InitArguments {
     /// The fingerprint of genesis that the banks have compared
     #[arg(long, value_name = "HASH")]
     fingerprint: Hash,
-    /// The zone of the bank's value dates and statements, such as Europe/Berlin [default: UTC]
+    /// The zone of the bank's value dates and statements, such as Europe/Berlin [default: this host's zone]
     #[arg(long, value_name = "ZONE")]
     business_time_zone: Option<BusinessTimeZone>,
     /// Adds a node at this host to a bank without one. Rewrites member.json, and keeps the settings of client.toml
@@ -253,6 +253,10 @@ fn copy_genesis(directory: &Path, genesis: &Genesis) -> Result<()> {
     Ok(())
 }
 
+fn describe_time_zone(zone: Option<&BusinessTimeZone>) -> String {
+    zone.map_or("none, so days are those of UTC; set it before the first payment".into(), ToString::to_string)
+}
+
 fn append_time_zone(config_path: &Path, zone: Option<&BusinessTimeZone>) -> Result<()> {
     let Some(zone) = zone else { return Ok(()) };
     let text = std::fs::read_to_string(config_path)? + &format!("business_time_zone = \"{zone}\"\n");
@@ -292,7 +296,7 @@ fn initialize_client(
         format!(
             "initialised {bank} without a node: a motion must register it\nbusiness_time_zone in {}: {}",
             config_path.display(),
-            zone.unwrap_or_default()
+            describe_time_zone(zone.as_ref())
         )
     })
 }
@@ -336,8 +340,10 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
         transport_key.get_public_key() == member.transport_key.key,
         "the transport key is not the one in {MEMBER_FILE_NAME}"
     );
+    let new_zone = (business_time_zone.clone())
+        .or_else(|| BusinessTimeZone::find_host_zone().filter(BusinessTimeZone::has_iana_name));
     if !member.has_node() {
-        return initialize_client(&directory, &genesis, bank, business_time_zone, output);
+        return initialize_client(&directory, &genesis, bank, new_zone, output);
     }
     let config_path = directory.join("node.toml");
     if config_path.exists() {
@@ -358,10 +364,8 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
     let kept_config = (adds_node && client_config_path.exists())
         .then(|| ClientConfig::read(&client_config_path))
         .transpose()?;
-    let zone = match &kept_config {
-        Some(config) => config.business_time_zone.clone().unwrap_or_default(),
-        None => business_time_zone.clone().unwrap_or_default(),
-    };
+    let configured_zone = kept_config.as_ref().map_or(new_zone, |config| config.business_time_zone.clone());
+    let zone = configured_zone.clone().unwrap_or_default();
     ensure!(
         business_time_zone.as_ref().is_none_or(|requested| requested.to_string() == zone.to_string()),
         "{} keeps business_time_zone {zone}, so omit --business-time-zone",
@@ -382,7 +386,7 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
     )
     .with_context(|| format!("cannot initialise {}", directory.display()))?;
     match &kept_config {
-        None => append_time_zone(&client_config_path, business_time_zone.as_ref())?,
+        None => append_time_zone(&client_config_path, configured_zone.as_ref())?,
         Some(config) if config.operator_token.is_none() => add_operator_token(&client_config_path)?,
         Some(_) => {}
     }
@@ -402,8 +406,9 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
                 "not in genesis: a motion must register or admit it"
             };
             format!(
-                "initialised {bank}, {role}\nbusiness_time_zone in client.toml: {zone}\n\
+                "initialised {bank}, {role}\nbusiness_time_zone in client.toml: {}\n\
                  back up {} now: it records this chain\nstart the node with `meridel node --config {}`",
+                describe_time_zone(configured_zone.as_ref()),
                 key_directory.display(),
                 config_path.display()
             )

@@ -10,7 +10,7 @@ use meridel_keystore::{KeyFile, KeystoreError, StoredKey, read_genesis, read_tok
 use meridel_types::{BankId, KeyRole, SecretKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientError, ClientOptions, MessageError, NodeEndpoint, Verifier};
+use crate::{Client, ClientError, ClientOptions, MessageError, NodeEndpoint, Verifier};
 
 const MISSING_BANK_HINT: &str = "an auditor or supervisor sets `bank` to the member whose node it reads, \
     and `client_token` to a token of that node; see docs/cli.md#auditors-and-supervisors";
@@ -55,6 +55,13 @@ impl From<KeystoreError> for ClientError {
     }
 }
 
+impl Client {
+    /// Returns the zone from which a batch takes its `utc_offset_minutes`, if the known rules have that field.
+    pub fn find_value_date_zone(&self) -> Option<&BusinessTimeZone> {
+        self.get_rule_set().has_cancellations.then_some(&self.inner.business_time_zone)
+    }
+}
+
 impl ClientConfig {
     /// Reads the file, and resolves its paths. Root refuses a file that another user controls.
     pub fn read(path: &Path) -> Result<Self, ClientError> {
@@ -79,6 +86,7 @@ impl ClientConfig {
     pub fn build_parse_options(&self) -> ParseOptions {
         ParseOptions {
             business_time_zone: self.business_time_zone.clone().unwrap_or_default(),
+            host_time_zone: BusinessTimeZone::find_host_zone(),
             ignored_columns: self.ignore_columns.clone(),
             envelope_elements: self.envelope_elements.clone(),
             accepts_test_messages: self.accept_test_messages,
@@ -86,13 +94,20 @@ impl ClientConfig {
         }
     }
 
-    /// Reads `access_key` and then `old_access_keys`, for [`crate::Client::read_message`].
+    /// Reads `access_key` and then `old_access_keys`, for [`crate::Client::read_message`]. An unusable old key is
+    /// logged and left out, so that it keeps no other key's messages closed.
     pub fn read_access_keys(&self) -> Result<Vec<SecretKey>, MessageError> {
-        let read_key = |path: &PathBuf| match KeyFile::read_with_owner(path, self.bank, KeyRole::Access) {
-            Ok(key) => Ok(key.to_secret_key()),
-            Err(error) => Err(MessageError::Unreadable(format!("no message can be opened: {error}"))),
+        let read_key = |path: &PathBuf| {
+            KeyFile::read_with_owner(path, self.bank, KeyRole::Access).map(|key| key.to_secret_key())
         };
-        self.access_key.iter().chain(&self.old_access_keys).map(read_key).collect()
+        let current = (self.access_key.as_ref().map(read_key).transpose())
+            .map_err(|error| MessageError::Unreadable(format!("no message can be opened: {error}")))?;
+        let old_keys = self.old_access_keys.iter().filter_map(|path| {
+            read_key(path)
+                .inspect_err(|error| tracing::warn!(%error, "cannot use a file of old_access_keys"))
+                .ok()
+        });
+        Ok(current.into_iter().chain(old_keys).collect())
     }
 
     /// Reads genesis and the stored epoch links.

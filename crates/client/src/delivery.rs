@@ -60,6 +60,14 @@ pub fn check_deliverable<T: PartialEq + Display>(
     Err(Reason::Undeliverable.with(format!("the file cannot be delivered: {cause}")))
 }
 
+/// Refuses a file that [needs the sender's option](meridel_iso20022::needs_encoding_option), since a batch
+/// carries only its bytes.
+pub fn check_delivered_encoding(needs_encoding_option: bool) -> Result<(), Rejection> {
+    let message = "the file cannot be delivered: only --encoding or the charset parameter states its encoding, and \
+        the creditor gets neither; save it as UTF-8, or name the encoding in its XML declaration";
+    if needs_encoding_option { Err(Reason::Undeliverable.with(message)) } else { Ok(()) }
+}
+
 /// Keeps another bank, or another batch, from presenting the ciphertext as its own.
 fn build_info(batch: &Batch) -> Vec<u8> {
     encode(&(batch.chain_id, batch.debtor, &batch.batch_id))
@@ -116,7 +124,8 @@ fn open_message(
     access_keys: &[SecretKey],
 ) -> Result<Vec<u8>, String> {
     let compressed = access_keys.iter().find_map(|key| decrypt_bytes(batch, message, key)).ok_or(
-        "no access key opens it; if the key was replaced, list the earlier file in old_access_keys of client.toml"
+        "no access key opens it; if the key was replaced, list the earlier file in old_access_keys of client.toml, \
+         which `meridel doctor` checks"
     )?;
     decompress_to_vec_with_limit(&compressed, MAX_DELIVERED_FILE_BYTES)
         .map_err(|_| format!("its sender did not encode a file of at most {MAX_DELIVERED_FILE_BYTES} bytes"))

@@ -42,7 +42,8 @@ pub use client::{Client, ClientOptions, DEFAULT_HEDGE_DELAY, DEFAULT_TIMEOUT, ge
 pub use config::ClientConfig;
 pub use connection::PING_REQUEST;
 pub use delivery::{
-    DeliveredMessage, MAX_DELIVERED_FILE_BYTES, MessageError, check_deliverable, seal_message,
+    DeliveredMessage, MAX_DELIVERED_FILE_BYTES, MessageError, check_deliverable, check_delivered_encoding,
+    seal_message,
 };
 pub use epoch_store::copy_verified_state;
 pub use error::{ClientError, NodeFailure};

@@ -40,6 +40,18 @@ pub fn parse_amount(text: &str, exponent: u8) -> Result<u64, Rejection> {
     convert_amount(text, text, exponent)
 }
 
+/// Like [`parse_amount`], for text that a person has typed. `1.000` is a thousand in some locales, so it refuses
+/// more decimals than `exponent` even if they are zeros.
+pub fn parse_typed_amount(text: &str, exponent: u8) -> Result<u64, Rejection> {
+    if text.split_once('.').is_some_and(|(_, fraction)| fraction.len() > exponent.into()) {
+        return Err(Reason::TooManyDecimals.with(format!(
+            "amount {} has more than the {exponent} decimals of its currency; write it without a thousands separator",
+            quote_excerpt(text)
+        )));
+    }
+    parse_amount(text, exponent)
+}
+
 /// Like [`parse_amount`], with messages that quote `original_text`.
 pub(crate) fn convert_amount(text: &str, original_text: &str, exponent: u8) -> Result<u64, Rejection> {
     let reject = |reason: Reason, cause: &str| {

@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use meridel_types::{Date, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT};
 
 use crate::{
-    BankName, Directory, FileFormat, FileTransfer, OriginalMessage, OriginalTransaction, ParseOptions,
-    PaymentFile, Reason, Rejection, SettlementWindow,
+    BankName, BusinessTimeZone, Directory, FileFormat, FileTransfer, OriginalMessage, OriginalTransaction,
+    ParseOptions, PaymentFile, Reason, Rejection, SettlementWindow, ZoneReadings,
     csv_amount::{infer_decimal_mark, is_scientific_notation, is_split_amount, parse_csv_amount},
     csv_columns::{
         Column, IgnoredColumns, OPTIONAL_COLUMNS, REQUIRED_COLUMNS, check_unknown_columns,
@@ -99,12 +99,12 @@ impl Header {
         self.find_cell(row, name).ok_or_else(|| Reason::Malformed.with(format!("{name} is empty")))
     }
 
-    fn read_window(&self, rows: &[Row], options: &ParseOptions) -> Result<SettlementWindow, Rejection> {
+    fn read_window(&self, rows: &[Row], zone: &BusinessTimeZone) -> Result<SettlementWindow, Rejection> {
         let mut window = SettlementWindow::default();
         for row in rows {
             let Some(cell) = self.find_cell(row, "valuedate") else { continue };
             parse_date("value_date", cell)
-                .map(|date| window.add_value_date(date, &options.business_time_zone, "value_date"))
+                .map(|date| window.add_value_date(date, zone, "value_date"))
                 .and_then(|()| window.check_consistency())
                 .map_err(|rejection| rejection.add_location(format_args!("row {}", row.number)))?;
         }
@@ -396,6 +396,10 @@ fn read_file(
         transfers,
         test_marker: None,
         window: SettlementWindow::default(),
+        zone_readings: ZoneReadings::collect(options, reader.directory, None, |zone| {
+            header.read_window(rows, zone).ok()
+        }),
+        needs_encoding_option: false,
         ignored_columns: list_ignored_columns(&header.row, &header.columns, rows),
     };
     file.apply_instructions(
@@ -403,6 +407,6 @@ fn read_file(
             .chain(rows)
             .try_for_each(Row::check_quoting)
             .and_then(|()| check_unknown_columns(&header.row, &header.columns, rows)),
-        header.read_window(rows, options),
+        header.read_window(rows, &options.business_time_zone),
     )
 }

@@ -87,7 +87,8 @@ const ALLIANCE_MESSAGE: Rules = &[
             ),
         ]),
     ),
-    ("SenderReference Format Sender Receiver SecurityInfo FileLogicalName ExpiryDateTime", Descriptive),
+    ("Sender Receiver", Address),
+    ("SenderReference Format SecurityInfo FileLogicalName ExpiryDateTime", Descriptive),
 ];
 
 pub(crate) fn get_message_name<'a>(node: Node<'a, '_>) -> Option<&'a str> {

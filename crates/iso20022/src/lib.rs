@@ -36,8 +36,9 @@ mod text_decoding;
 mod time_zone;
 mod xml_reader;
 mod xml_writer;
+mod zone_readings;
 
-pub use amount::{format_amount, parse_amount};
+pub use amount::{format_amount, parse_amount, parse_typed_amount};
 pub use camt054::format_notification;
 pub use directory::{BankName, Directory};
 pub use movement::*;
@@ -46,5 +47,6 @@ pub use rejection::{Reason, Rejection};
 pub use settlement_window::SettlementWindow;
 pub use statement::*;
 pub use status_report::*;
-pub use text_decoding::{TextEncoding, decode_text};
+pub use text_decoding::{TextEncoding, decode_text, needs_encoding_option};
 pub use time_zone::BusinessTimeZone;
+pub use zone_readings::ZoneReadings;

@@ -9,11 +9,12 @@ use meridel_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BankName, BusinessTimeZone, Directory, Reason, Rejection, SettlementWindow, TextEncoding, csv_file,
+    BankName, BusinessTimeZone, Directory, Reason, Rejection, SettlementWindow, TextEncoding, ZoneReadings,
+    csv_file,
     directory::{check_signer, reject_unknown_bank},
     pacs_file,
     rejection::quote_excerpt,
-    text_decoding::decode_text,
+    text_decoding::{decode_text, needs_encoding_option},
 };
 
 /// Callers should stop reading a file or a request body past this size.
@@ -28,6 +29,8 @@ pub struct ParseOptions {
     /// The default is the file's own declaration, else UTF-8.
     pub encoding: Option<TextEncoding>,
     pub business_time_zone: BusinessTimeZone,
+    /// Never changes a reading. See [`ZoneReadings`].
+    pub host_time_zone: Option<BusinessTimeZone>,
     /// CSV columns that the caller declares to hold no instruction.
     pub ignored_columns: Vec<String>,
     /// The elements and attributes of an unknown envelope that the caller declares to carry a live instruction.
@@ -130,6 +133,12 @@ pub struct PaymentFile {
     pub test_marker: Option<String>,
     #[serde(skip_serializing_if = "SettlementWindow::is_unrestricted")]
     pub window: SettlementWindow,
+    /// Without a `business_time_zone`: its window in each zone that may be the bank's.
+    #[serde(skip)]
+    pub zone_readings: ZoneReadings,
+    /// Whether its bytes have this text only with [`ParseOptions::encoding`].
+    #[serde(skip)]
+    pub needs_encoding_option: bool,
     #[serde(skip)]
     pub original: OriginalMessage,
 }
@@ -147,7 +156,10 @@ pub fn parse_payment_file(
         true => pacs_file::parse_pacs(text, options, directory),
         false => csv_file::parse_csv(text, options, directory),
     };
-    let result = decode_text(bytes, options.encoding).and_then(|text| parse_text(&text));
+    let result = decode_text(bytes, options.encoding).and_then(|text| {
+        let needs_encoding_option = needs_encoding_option(bytes, options.encoding, &text);
+        Ok(PaymentFile { needs_encoding_option, ..parse_text(&text)? })
+    });
     result.map_err(|rejection| rejection.add_batch_id(options.batch_id.as_deref()))
 }
 
@@ -309,7 +321,7 @@ pub(crate) fn check_transfer_count(transfer_count: usize) -> Result<(), Rejectio
     }
 }
 
-pub(crate) fn check_batch_id(batch_id: &str) -> Result<(), Rejection> {
+pub fn check_batch_id(batch_id: &str) -> Result<(), Rejection> {
     let has_valid_length = (1..=MAX_BATCH_ID_CHARACTERS).contains(&batch_id.chars().count());
     if has_valid_length && !batch_id.chars().any(char::is_control) {
         return Ok(());

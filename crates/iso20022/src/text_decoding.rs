@@ -73,3 +73,8 @@ pub fn decode_text(bytes: &[u8], encoding: Option<TextEncoding>) -> Result<Cow<'
     }
     Ok(text)
 }
+
+/// Whether a reader without `encoding` would not decode `bytes` to `text`.
+pub fn needs_encoding_option(bytes: &[u8], encoding: Option<TextEncoding>, text: &str) -> bool {
+    encoding.is_some() && decode_text(bytes, None).ok().as_deref() != Some(text)
+}

@@ -1,12 +1,16 @@
 //! A bank's business days.
 
-use std::{fmt, ops::Range, str::FromStr};
+use std::{
+    fmt,
+    ops::{Range, RangeInclusive},
+    str::FromStr,
+};
 
 use jiff::{
     Timestamp, civil,
     tz::{Offset, TimeZone, TimeZoneDatabase},
 };
-use meridel_types::Date;
+use meridel_types::{DAY_MS, Date};
 use serde::{Deserialize, Serialize};
 
 use crate::{rejection::quote_excerpt, xml_writer::convert_time};
@@ -60,6 +64,18 @@ impl From<BusinessTimeZone> for String {
 }
 
 impl BusinessTimeZone {
+    /// Returns the zone of `TZ` or `/etc/localtime`, unless it is UTC, which says nothing about a server's bank.
+    pub fn find_host_zone() -> Option<Self> {
+        let zone = TimeZone::try_system().ok()?;
+        let zone = zone.iana_name().and_then(|name| name.parse().ok()).unwrap_or(Self(zone));
+        let now = Timestamp::now();
+        (zone.0.to_offset(now) != Offset::UTC || zone.0.following(now).next().is_some()).then_some(zone)
+    }
+
+    pub fn has_iana_name(&self) -> bool {
+        self.0.iana_name().is_some()
+    }
+
     /// Returns the Unix times from the start of `first_date` to the end of `last_date`.
     pub fn get_period_ms(&self, first_date: Date, last_date: Date) -> Range<u64> {
         let get_start_ms = |date: civil::Date| {
@@ -78,6 +94,33 @@ impl BusinessTimeZone {
 
     pub fn get_offset_minutes(&self, time_ms: u64) -> i16 {
         (self.get_offset(time_ms).seconds() / 60) as i16
+    }
+
+    /// Returns the UTC offset in minutes that gives the longest start of `period_ms` its business days.
+    pub fn select_offset_minutes(&self, period_ms: RangeInclusive<u64>) -> i16 {
+        let (start_ms, date) = (*period_ms.start(), self.get_date(*period_ms.start()));
+        let midnight_ms = self.get_period_ms(date, date).end;
+        let compute_minutes = |local_ms: u64, time_ms: u64| (local_ms as i64 - time_ms as i64) / 60_000;
+        let (minutes, midnight_minutes) =
+            (self.get_offset_minutes(start_ms), compute_minutes(date.get_start_ms() + DAY_MS, midnight_ms));
+        if self.get_offset_minutes(*period_ms.end()) == minutes && *period_ms.end() < midnight_ms {
+            return minutes;
+        }
+        // In the first hour of a day of 25, midnight's offset would give the start the previous date.
+        midnight_minutes.max(compute_minutes(date.get_start_ms(), start_ms / 60_000 * 60_000)) as i16
+    }
+
+    /// Returns the last time of `period_ms` up to which the UTC offset `minutes` gives every time its business day.
+    pub fn find_last_matching_ms(&self, minutes: i16, period_ms: RangeInclusive<u64>) -> u64 {
+        let (first_date, last_date) = (self.get_date(*period_ms.start()), self.get_date(*period_ms.end()));
+        let find_mismatch_ms = |date: Date| {
+            let offset_end_ms =
+                (date.get_start_ms() + DAY_MS).saturating_add_signed(-60_000 * i64::from(minutes));
+            let end_ms = self.get_period_ms(date, date).end;
+            (offset_end_ms != end_ms).then(|| offset_end_ms.min(end_ms) - 1)
+        };
+        let mismatch_ms = (first_date.0..=last_date.0).map(Date).find_map(find_mismatch_ms);
+        mismatch_ms.unwrap_or(u64::MAX).min(*period_ms.end())
     }
 
     pub(crate) fn is_configured(&self) -> bool {

@@ -11,6 +11,7 @@ mod delivery;
 mod failover;
 mod fixtures;
 mod governance;
+mod guessed_inputs;
 mod harness;
 mod history;
 mod history_index;

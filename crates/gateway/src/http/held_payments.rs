@@ -112,7 +112,17 @@ pub(super) async fn withdraw_payment(
             Ok(report.ok_or_else(|| reject_unknown_batch(&batch_id))?.to_response(query.format))
         }
         (Withdrawal::TooLate(stored), _) => {
-            match cancel_payment(&gateway, &token, &batch_id, Some(stored)).await? {
+            // In an outage a cancellation waits for seconds, which must not block reports and files.
+            let (transfer_count, mut cancellation) = (stored.payment.batch.transfers.len(), None);
+            reservation.shrink_to(transfer_count);
+            let cancel = async {
+                cancellation = Some(cancel_payment(&gateway, &token, &batch_id, Some(stored)).await)
+            };
+            reservation.wait_outside(transfer_count, cancel).await;
+            let message = format!(
+                "the cancellation of batch {batch_id:?} is not confirmed: too many requests wait for the ledger"
+            );
+            match cancellation.ok_or(ErrorCode::Unavailable.with(message))?? {
                 Some(report) => Ok(report.to_response(query.format)),
                 None => {
                     let message =

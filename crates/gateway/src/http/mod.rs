@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use axum::{
     Json, Router,
-    extract::{Request, State},
+    extract::{RawPathParams, Request, State},
     http::{Method, StatusCode},
     middleware::{self, Next},
     response::{IntoResponse, Response},
@@ -26,6 +26,7 @@ use axum::{
 };
 use meridel_api::web::{HttpError, TokenDigest, find_bearer_token, refuse_query};
 use meridel_client::ClientError;
+use meridel_iso20022::check_batch_id;
 use meridel_types::{Error, ErrorCode};
 use serde_json::{Value, json};
 
@@ -54,6 +55,7 @@ pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/transfers/{uetr}", get(queries::find_transfers_by_uetr))
         .route("/v1/statement", get(queries::get_statement))
         .route("/metrics", get(metrics::get_metrics))
+        .route_layer(middleware::map_request(refuse_invalid_batch_id))
         .route_layer(middleware::from_fn_with_state(Arc::clone(&gateway), authorize))
         .route("/healthz", get(get_health))
         .with_state(gateway)
@@ -89,6 +91,14 @@ async fn authorize(
     Err(ErrorCode::Unauthorized
         .with(format!("this request needs a bearer token from the gateway's {lists}"))
         .into())
+}
+
+/// The journal's keys end an id with a zero byte, so an invalid one could match the records of another batch.
+async fn refuse_invalid_batch_id(parameters: RawPathParams, request: Request) -> HttpResult<Request> {
+    for (_, batch_id) in parameters.iter().filter(|(name, _)| *name == "batch_id") {
+        check_batch_id(batch_id).map_err(|rejection| ErrorCode::NotFound.with(rejection.message))?;
+    }
+    Ok(request)
 }
 
 async fn get_health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>) {

@@ -26,7 +26,7 @@ pub(super) fn check_times(payment: &Payment, ledger_time_ms: u64) -> Timing {
             )
         }
         Err(_) if (ledger_time_ms + 1..batch.get_window_ms().start).contains(&window.get_earliest_ms()) => {
-            Timing::Unorderable(Reason::Expired.with(format!(
+            Timing::Unorderable(Reason::InconsistentTimes.with(format!(
                 "the date is {}, expected at most one day after {}, when the payment is due",
                 batch.date,
                 Date::from_unix_ms(window.get_earliest_ms())
@@ -36,7 +36,8 @@ pub(super) fn check_times(payment: &Payment, ledger_time_ms: u64) -> Timing {
         Err(rejection) => Timing::Late(rejection),
         Ok(()) if batch.get_window_ms().contains(&ledger_time_ms) => Timing::Due,
         Ok(()) => {
-            let rejection = Reason::Expired.with(format!(
+            let is_early = ledger_time_ms < batch.get_window_ms().start;
+            let rejection = if is_early { Reason::FutureSettlementDate } else { Reason::Expired }.with(format!(
                 "the date is {}, expected a date from five days before to one day after the ledger's date {}",
                 batch.date,
                 Date::from_unix_ms(ledger_time_ms)

@@ -16,6 +16,7 @@ mod duplicates;
 mod failover;
 mod first_scan;
 mod fixture;
+mod guessed_inputs;
 mod held_payments;
 mod history;
 mod late_files;

@@ -115,7 +115,10 @@ fn local_clock_decides_no_result_and_no_deletion() {
             drop(gateway);
             gateway = cluster.start_gateway(0);
         }
-        assert_eq!(batch_ids.map(|batch_id| wait_for_codes(&gateway, &batch_id)), ["ACSC", "TM01"]);
+        assert_eq!(
+            batch_ids.map(|batch_id| wait_for_codes(&gateway, &batch_id)),
+            ["ACSC", if shift_s < 0 { "TM01" } else { "DT04" }]
+        );
     }
 }
 
@@ -310,7 +313,7 @@ fn ledger_time_that_is_ahead_causes_no_final_date_refusal() {
         gateway.assert_waits_for_ledger_time(batch_id);
     }
     cluster.reset_time(&gateway);
-    assert_eq!(["old", "distant"].map(|batch_id| wait_for_codes(&gateway, batch_id)), ["TM01"; 2]);
+    assert_eq!(["old", "distant"].map(|batch_id| wait_for_codes(&gateway, batch_id)), ["TM01", "DT04"]);
     cluster.submit_batch(cluster.build_batch("copied", &[(0, 1)]));
     for batch_id in ["copied", "held"] {
         wait_until(|| gateway.get_path(&format!("/v1/payments/{batch_id}")).to_json()["status"] == "settled");

@@ -8,6 +8,7 @@ mod csv_quoting;
 mod encodings;
 mod envelopes;
 mod fixtures;
+mod guessed_inputs;
 mod instructions;
 mod large_inputs;
 mod market_messages;

@@ -1,0 +1,14 @@
+# Without a zone, a bank in New York paid a day early
+
+**Found by** a model tester. At 20:30 there, tomorrow's payment settled and today's got DT05.
+
+**Cause.** An unset `business_time_zone` was read as UTC, and `init` wrote none.
+
+**Fix.** `init` writes the host's zone. It writes none on a host in UTC, which says nothing about the bank, and which would switch the next check off.
+Without a zone, the parser also reads a file's times by the offset of `CreDtTm`, by the host's zone, and at UTC-11 if the bank's BIC is of a western country. A new file gets DT01 if one of these forbids the time at which it would settle, or allows a later one while UTC calls it late.
+The check is in the screening of new payments. In the parser it would have suspended each such payment that is held across the upgrade.
+Refusing every value date without a zone was rejected: it stops banks whose answers are right.
+
+**Cost.** Such a bank must set the zone before it sends a file for a later day. A bank east of UTC with a host in UTC and no offset in its files gives no evidence, and can still settle in the first hours after its value date. `doctor` warns.
+
+**Test.** `value_date_without_a_zone_is_refused_only_while_it_is_new_and_ambiguous`, `host_time_zone_is_written_by_init_and_guards_a_value_date_without_one`, and in the parser `value_date_needs_a_zone_if_the_host_or_the_bic_gives_it_another_answer`, which was not run without the fix. The tester's script failed before the fix, and passes with it.
