@@ -1,0 +1,11 @@
+# A waiting transfer got a wrong value date across a clock change
+
+**Found by** a model tester. Queued at 01:30 on the day of the autumn change and settled at 23:10, it had the next day as `ValDt`.
+
+**Cause.** A batch signs one UTC offset, which was that of the time of signing.
+
+**Fix.** A transfer that can wait takes the offset of its first midnight, raised if that would backdate its start. It expires before that offset would give a wrong date. The offset at the expiry was rejected: it misdates the first hour after midnight of a transfer from the evening before.
+
+**Cost.** A transfer that waits across a change expires early, after at least 23 hours. The libraries still sign the offset of the time at which a batch is due.
+
+**Test.** `waiting_transfer_has_its_business_day_until_it_expires`, for both changes in two zones. The tester's script failed before the fix, and passes with it.
