@@ -88,6 +88,8 @@ struct Gateway {
     driver: Driver,
     submitter: Arc<Submitter>,
     business_time_zone: BusinessTimeZone,
+    /// Stands in until the first scan, since a rise from 0 would fire the alert.
+    initial_foreign_debit_count: u64,
     /// The settings that apply to every request.
     parse_options: meridel_iso20022::ParseOptions,
     parsers: BlockingPool,
@@ -189,6 +191,8 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     let scheduler::Backlog { due, held } = submitter.lock_queue().get_backlog();
     tracing::info!(pending_payments = due.payment_count + held.payment_count, "opened the journal");
     tokio::spawn(prune_periodically(journal.clone(), Arc::clone(&submitter), config.retention_days));
+    let initial_foreign_debit_count = journal.read_foreign_debit_count().await?;
+    tokio::spawn(journal.clone().log_foreign_debits());
     let scheme = if config.certificate.is_some() { "https" } else { "http" };
     let ready_line = format!("ready {scheme}://{}\n", server.get_address()?);
     // Standard output may be a full pipe. A descriptor of its own keeps the lock of `io::stdout` free.
@@ -207,6 +211,7 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
         credentials,
         monitor,
         balances: BalanceGauges::start(client.clone()),
+        initial_foreign_debit_count,
         journal_path,
         driver,
         client,

@@ -24,7 +24,9 @@ pub(super) async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl Int
     let (mut registry, mut body) = (Registry::with_prefix("meridel_gateway"), String::new());
     gateway.monitor.register_counters(&mut registry);
     gateway.balances.register_gauges(&mut registry);
-    let foreign_debits = ConstCounter::new(gateway.driver.journal.get_foreign_debit_count());
+    let foreign_debits = ConstCounter::new(
+        gateway.driver.journal.get_foreign_debit_count().max(gateway.initial_foreign_debit_count),
+    );
     registry.register("foreign_debits", "Settled batches of the bank that the journal lacks", foreign_debits);
     let (config, submitter, path) = (&gateway.config, &gateway.submitter, &gateway.journal_path);
     let (Backlog { due, held }, longest_wait, suspended_count) = {

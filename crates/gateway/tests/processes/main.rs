@@ -29,6 +29,7 @@ mod queue;
 mod queue_races;
 mod readings;
 mod requests;
+mod restored_journals;
 mod retention;
 mod returns;
 mod reused_reads;

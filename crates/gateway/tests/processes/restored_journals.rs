@@ -1,0 +1,101 @@
+//! The limits of a token outlast a restore, and the alert on foreign debits a restart.
+
+use std::fs;
+
+use meridel_gateway::create_backup;
+use meridel_keystore::create_private_file;
+
+use crate::fixture::*;
+
+const OTHER_TOKEN: &str = "0123456789abcdef0123456789abcdef-other";
+
+fn back_up_journal(gateway: &Gateway) {
+    create_backup(&gateway.get_config_path(), &gateway.get_config_path().with_extension("backup")).unwrap();
+}
+
+fn restore_journal(cluster: &Cluster, gateway: Gateway) {
+    let (backup, path) = (gateway.get_config_path().with_extension("backup"), cluster.get_journal_path(0));
+    drop(gateway);
+    cluster.delete_journal();
+    fs::rename(backup, path.parent().unwrap()).unwrap();
+}
+
+#[apply(register_test!)]
+fn daily_amount_outlasts_a_restore_and_a_lost_journal() {
+    let mut cluster = Cluster::start_at_noon();
+    let config = format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000");
+    let post = |gateway: &Caller, batch_id, amount| {
+        let mut status = 0;
+        wait_until(|| {
+            status = gateway.post_json("", &build_json(batch_id, &[(0, amount)])).status;
+            status != 503
+        });
+        status
+    };
+    // No token has sent a library's batch.
+    cluster.submit_batch(cluster.build_batch("library", &[(0, 5000)]));
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!(post(&gateway, "saved", 300), 200);
+    back_up_journal(&gateway);
+    assert_eq!(post(&gateway, "lost", 400), 200);
+    restore_journal(&cluster, gateway);
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    let statuses = [("new", 301), ("lost", 400), ("new", 300)].map(|(id, amount)| post(&gateway, id, amount));
+    assert_eq!(statuses, [403, 200, 200]);
+    drop(gateway);
+
+    cluster.delete_journal();
+    assert_eq!(post(&cluster.try_start_gateway(0, &config).unwrap(), "next", 1), 403);
+    cluster.advance_clock(DAY_S);
+    assert_eq!(post(&cluster.try_start_gateway(0, &config).unwrap(), "next", 1000), 200);
+}
+
+#[apply(register_test!)]
+fn token_resumes_the_payment_of_another_only_within_its_own_limits() {
+    let cluster = Cluster::create();
+    let path = cluster.devnet.get_node(0).get_directory().join("other.token");
+    create_private_file(&path, OTHER_TOKEN.as_bytes()).unwrap();
+    let config = CONFIG.replace("['pay.token']", "['pay.token', 'other.token']")
+        + "limits.'other.token'.daily_amount.EUR = 100";
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    let payments = [("large", 900_000), ("small", 60), ("third", 60)]
+        .map(|(batch_id, amount)| build_json(batch_id, &[(0, amount)]));
+    payments.iter().for_each(|payment| assert_eq!(gateway.post_json("wait_ms=0", payment).status, 202));
+    back_up_journal(&gateway);
+    restore_journal(&cluster, gateway);
+    cluster.start_nodes();
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    wait_until(|| gateway.get_path("/healthz").status == 200);
+    let other = Caller { token: OTHER_TOKEN, ..gateway.clone() };
+    assert_eq!(
+        payments.each_ref().map(|payment| other.post_json("wait_ms=0", payment).status == 403),
+        [true, false, true]
+    );
+    gateway.wait_for_position("small");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 60);
+    gateway.post_json("", &payments[0]);
+    gateway.wait_for_position("large");
+    assert_eq!(other.post_json("", &payments[0]).status, 200);
+}
+
+#[apply(register_test!)]
+fn gateway_logs_and_keeps_a_foreign_debit_that_another_process_has_found() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| gateway.get_path("/healthz").status == 200);
+    drop(gateway);
+    let receipt = cluster.submit_batch(cluster.build_batch("foreign", &[(0, 4)]));
+    // The scan of `meridel submit`.
+    let (client, path) = (cluster.open_client(0), cluster.get_journal_path(0));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (journal, exit) = meridel_gateway::journal::Journal::open(&client, &path, None).unwrap();
+        journal.index_history(receipt.certificate.header.ledger).await.unwrap();
+        journal.close(exit).await.unwrap();
+    });
+    cluster.devnet.stop_all().unwrap();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.get_metric("foreign_debits_total"), 1.0);
+    wait_until(|| {
+        gateway.read_log().lines().any(|line| line.contains("has debited") && line.contains("foreign"))
+    });
+}

@@ -1,0 +1,11 @@
+# A restore lifted a token's limits
+
+**Found by** a model tester. A token paid its `daily_amount` twice, and one limited to 1.00 released another's suspended 9,000.00.
+
+**Cause.** Only the journal knew the usage, and a retry was resumed before any limit.
+
+**Fix.** On the first day on which a new or restored journal charges a token, the batches of that day that other journals have signed count against every token. Such a request waits for the first scan. A token that resumes another's payment is checked and charged as for a new one.
+
+**Cost.** Entries name no token, so on that day a limit can refuse more than it must. The resuming token gets no refund if the payment is rejected.
+
+**Test.** `daily_amount_outlasts_a_restore_and_a_lost_journal` and `token_resumes_the_payment_of_another_only_within_its_own_limits`. The tester's script failed before the fix, and passes with it.
