@@ -11,13 +11,7 @@ use meridel_types::{
     MembershipDelta, Refusal, Voter, compute_required_voter_count,
 };
 
-use crate::member_list::MemberList;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ExecutedMotion {
-    pub position: u64,
-    pub expires_at_ms: u64,
-}
+use crate::{member_list::MemberList, motion_records::MotionRecords};
 
 /// Everything that proofs and motions change, apart from the accounts.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,8 +24,8 @@ pub(crate) struct Governance {
     pub voters: Vec<Voter>,
     /// The hashes of all keys ever registered. Shared, because most motions add none.
     pub used_keys: Arc<BTreeSet<Hash>>,
-    /// Includes every executed motion that had not expired when the last one executed.
-    pub executed_motions: BTreeMap<Hash, ExecutedMotion>,
+    /// From rules version 5 on, it gets no freeze or unfreeze.
+    pub executed_motions: MotionRecords,
     /// The ledger is halted while there is one.
     pub refusals: Vec<Refusal>,
     pub is_closing: bool,

@@ -16,6 +16,7 @@ mod hashed;
 mod index;
 mod journals;
 mod member_list;
+mod motion_records;
 mod motions;
 mod policy;
 mod rules;
@@ -32,6 +33,7 @@ pub use allowance::{DEFAULT_DAILY_BYTES, DUPLICATE_UETR_BYTES, UNSETTLED_DIVISOR
 pub use cancellations::MAX_CANCELLATION_COUNT;
 pub use execution::{ExecutedBlock, Execution};
 pub use index::{BatchIndex, BatchRecords};
+pub use motion_records::MAX_MOTION_COUNT;
 pub use state::{Ledger, LedgerSnapshot};
 pub use time_resets::DuplicateWindow;
 pub use workers::{SerialWorkers, Task, Workers};

@@ -3,12 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{BankId, Hash, VotingKey};
+use meridel_types::{BankId, VotingKey};
 
-use crate::{DEFAULT_DAILY_BYTES, governance::ExecutedMotion, time_resets::TimeReset};
-
-/// An expired motion is kept, because a reset of ledger time can make it current again.
-const KEPT_MOTION_COUNT: usize = 1024;
+use crate::{DEFAULT_DAILY_BYTES, time_resets::TimeReset};
 
 /// A replaced voting key, for whose statements the bank still answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,16 +58,5 @@ impl Policy {
     pub fn find_retired_key(&self, bank: BankId, epoch: u64) -> Option<VotingKey> {
         let keys = self.retired_keys.get(&bank)?;
         keys.get(keys.partition_point(|retired| retired.last_epoch < epoch)).map(|retired| retired.key)
-    }
-
-    /// Deletes the records of expired motions beyond `KEPT_MOTION_COUNT`, in order of expiry.
-    pub fn delete_expired_motions(&mut self, motions: &mut BTreeMap<Hash, ExecutedMotion>, time_ms: u64) {
-        while motions.len() > KEPT_MOTION_COUNT
-            && let Some((&digest, oldest)) = motions.iter().min_by_key(|(_, motion)| motion.expires_at_ms)
-            && oldest.expires_at_ms < time_ms
-        {
-            self.min_motion_expiry_ms = self.min_motion_expiry_ms.max(oldest.expires_at_ms + 1);
-            motions.remove(&digest);
-        }
     }
 }

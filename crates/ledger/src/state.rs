@@ -1,6 +1,7 @@
 //! The ledger after one block, and the hashes that certify it.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     sync::{Arc, OnceLock},
 };
@@ -16,6 +17,7 @@ use crate::{
     DuplicateWindow,
     accounts::Accounts,
     governance::Governance,
+    motion_records::OwnMotions,
     policy::Policy,
     rules::{Rules, State},
     settlement::{Queues, StoredAccounts},
@@ -300,10 +302,14 @@ impl Ledger {
     /// `max_motion_count` motions that the state remembers.
     pub fn list_decision_positions(&self, max_motion_count: usize) -> Vec<u64> {
         let governance = &self.registry.governance;
-        let mut positions: Vec<_> =
-            governance.executed_motions.values().map(|motion| motion.position).collect();
-        positions.sort_unstable();
-        positions.drain(..positions.len().saturating_sub(max_motion_count));
+        let own_records = self.rules.find_own_motions().into_iter().flat_map(OwnMotions::list_records);
+        let mut positions = Vec::from_iter(
+            governance.executed_motions.values().chain(own_records).map(|motion| motion.position),
+        );
+        if positions.len() > max_motion_count {
+            positions.select_nth_unstable_by_key(max_motion_count, |position| Reverse(*position));
+            positions.truncate(max_motion_count);
+        }
         positions.extend(governance.refusals.iter().map(|refusal| refusal.position));
         positions.extend(governance.members.iter().filter_map(|record| match record.status {
             MemberStatus::Excluded { position } => Some(position),

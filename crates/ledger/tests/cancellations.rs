@@ -2,12 +2,12 @@
 
 mod support;
 
-use meridel_ledger::{MAX_CANCELLATION_COUNT, Unorderable};
+use meridel_ledger::{Execution, MAX_CANCELLATION_COUNT, Unorderable};
 use meridel_types::{
-    Batch, BatchResult, Cancellation, CancelledBatch, DAY_MS, Date, Delegation, ErrorCode, HistoryCheck,
-    KeyRole, MAX_CANCELLATION_DAYS, MAX_CANCELLED_BATCH_COUNT, MotionAction,
+    Batch, BatchResult, Cancellation, CancelledBatch, DAY_MS, Date, Decision, Delegation, ErrorCode,
+    HistoryCheck, Item, KeyRole, MAX_CANCELLATION_DAYS, MAX_CANCELLED_BATCH_COUNT, MotionAction,
     Outcome::Settled,
-    SecretKey, SignatureScheme, Uetr, Withdrawal, compute_delegation_digest, encode,
+    SecretKey, Signature, SignatureScheme, SignedBatch, Uetr, Withdrawal, compute_delegation_digest, encode,
     testing::{TEST_TIME_MS, build_test_member, derive_secrets},
 };
 use proptest::prelude::*;
@@ -33,6 +33,20 @@ fn cancel_batches(fixture: &mut Fixture, batches: impl IntoIterator<Item = Cance
         let cancellation = build_cancellation(fixture, chunk.to_vec(), None);
         assert_eq!(fixture.submit_batch(cancellation), Ok(BatchResult::Executed(Vec::new())));
     }
+}
+
+fn replace_payment_key(fixture: &mut Fixture, is_frozen: bool) {
+    let (bank, position) = (get_bank(0), fixture.ledger.get_size());
+    let key = build_test_member(&derive_secrets(0, 1, SignatureScheme::Ed25519)).payment_key;
+    let mut actions = vec![MotionAction::ReplaceKey { bank, role: KeyRole::Payment, key }];
+    if is_frozen {
+        actions.insert(0, MotionAction::Freeze { bank });
+        actions.push(MotionAction::Unfreeze { bank, position });
+    }
+    for action in actions {
+        assert_eq!(fixture.apply_motion(action), Ok(Decision::Applied { excluded: Vec::new() }));
+    }
+    fixture.cross_boundary();
 }
 
 #[track_caller]
@@ -198,16 +212,91 @@ fn past_the_bound_no_copy_settles_and_other_batches_do() {
             // Records were dropped while time was ahead, so only their dates are known.
             let unchecked = build_payment(&fixture, "other", 0);
             assert_eq!(get_error_code(fixture.submit_batch(unchecked)), ErrorCode::OutsideDateWindow);
-            let key = build_test_member(&derive_secrets(0, 1, SignatureScheme::Ed25519)).payment_key;
-            fixture
-                .apply_motion(MotionAction::ReplaceKey { bank: get_bank(0), role: KeyRole::Payment, key })
-                .unwrap();
-            fixture.cross_boundary();
+            replace_payment_key(&mut fixture, true);
         }
         for index in 0..100 {
             let other = build_payment(&fixture, &format!("other-{index}"), 0);
             assert_settles(&mut fixture, other);
         }
+    }
+}
+
+#[test]
+fn a_new_payment_key_forgets_cancellations_only_if_the_bank_is_frozen() {
+    for (version, is_frozen, is_forgotten) in [(5, false, false), (5, true, true), (4, false, true)] {
+        let mut fixture = Fixture::with_rules(4, 1, version);
+        let withdrawn = build_payment(&fixture, "withdrawn", 0);
+        cancel_batches(&mut fixture, [CancelledBatch::from_withdrawal(&withdrawn)]);
+        let later = build_records(&fixture, 0..2 * MAX_CANCELLATION_COUNT, 20);
+        cancel_batches(&mut fixture, later);
+        assert_eq!(get_error_code(fixture.submit_batch(withdrawn.clone())), ErrorCode::OutsideDateWindow);
+        replace_payment_key(&mut fixture, is_frozen);
+        assert_eq!(fixture.submit_batch(withdrawn).is_ok(), is_forgotten, "{version} {is_frozen}");
+    }
+}
+
+fn build_records(fixture: &Fixture, numbers: std::ops::Range<usize>, day_offset: i16) -> Vec<CancelledBatch> {
+    let build_record =
+        |number| CancelledBatch::from_withdrawal(&build_payment(fixture, &format!("w-{number}"), day_offset));
+    numbers.map(build_record).collect()
+}
+
+/// Returns a ledger of 256 members, of which each has a share of 256 records.
+fn create_large_ledger() -> Fixture {
+    Fixture::new(256, 1)
+}
+
+/// Makes each of `debtors` cancel the most batches that one bank can list.
+fn fill_lists(fixture: &mut Fixture, debtors: std::ops::Range<usize>, day_offset: i16) {
+    let records = build_records(fixture, 0..MAX_CANCELLATION_COUNT, day_offset);
+    let mut execution = Execution::new(&fixture.ledger);
+    execution.advance_time(fixture.time_ms);
+    for debtor in debtors {
+        for chunk in records.chunks(MAX_CANCELLED_BATCH_COUNT) {
+            let batch =
+                Batch { debtor: get_bank(debtor), ..build_cancellation(fixture, chunk.to_vec(), None) };
+            let item = Item::Batch(SignedBatch::new(batch, Signature([0; 64])));
+            assert_eq!(execution.apply_item(&item, &fixture.records), Ok(Ok(())));
+        }
+    }
+    fixture.ledger = execution.finish().ledger;
+}
+
+/// Returns how many of the batches of [`fill_lists`] the ledger lists for bank 0. It must refuse all.
+fn count_listed(fixture: &Fixture, day_offset: i16) -> usize {
+    let is_listed = |number: &usize| {
+        let batch = build_payment(fixture, &format!("w-{number}"), day_offset);
+        let item = Item::Batch(SignedBatch::new(batch, Signature([0; 64])));
+        let Ok(verdict) = fixture.ledger.check_item(&item, fixture.time_ms, &fixture.records);
+        get_error_code(verdict) == ErrorCode::Cancelled
+    };
+    (0..MAX_CANCELLATION_COUNT).filter(is_listed).count()
+}
+
+#[test]
+fn a_bank_uses_free_capacity_and_keeps_its_share_when_there_is_none() {
+    let mut fixture = create_large_ledger();
+    fill_lists(&mut fixture, 0..1, 0);
+    assert_eq!(count_listed(&fixture, 0), MAX_CANCELLATION_COUNT);
+
+    let mut fixture = create_large_ledger();
+    let initial_length = encode(&fixture.ledger.to_snapshot()).len();
+    fill_lists(&mut fixture, 1..256, 0);
+    fixture.restore_from_snapshot();
+    fill_lists(&mut fixture, 0..1, 0);
+    assert!((256..=288).contains(&count_listed(&fixture, 0)));
+    assert!(encode(&fixture.ledger.to_snapshot()).len() < initial_length + (7 << 20));
+}
+
+#[test]
+fn the_capacity_of_ended_date_windows_becomes_free() {
+    for (elapsed_days, is_free) in [(11, false), (12, true)] {
+        let mut fixture = create_large_ledger();
+        fill_lists(&mut fixture, 1..33, 0);
+        fixture.time_ms += elapsed_days as u64 * DAY_MS;
+        fill_lists(&mut fixture, 0..1, elapsed_days);
+        assert_eq!(count_listed(&fixture, elapsed_days) == MAX_CANCELLATION_COUNT, is_free);
+        fixture.restore_from_snapshot();
     }
 }
 

@@ -13,7 +13,7 @@ fn upgrade_rules(fixture: &mut Fixture) {
     for upgrade in fixture.ledger.list_due_upgrades() {
         fixture.apply_item(upgrade).unwrap();
     }
-    assert_eq!((fixture.ledger.get_rules_version(), fixture.ledger.list_due_upgrades().count()), (4, 0));
+    assert_eq!((fixture.ledger.get_rules_version(), fixture.ledger.list_due_upgrades().count()), (5, 0));
     fixture.cross_boundary();
 }
 
@@ -76,17 +76,13 @@ fn new_conditions_and_motions_cannot_precede_the_upgrade() {
     let checked = Item::Batch(checked.sign(&fixture.consortium.secrets[0].payment_key));
     let funding = MotionAction::Fund { bank: get_bank(0), currency: get_euro(), amount: 1 };
     let funding = fixture.build_versioned_motion(funding, 2);
-    let [first, second, third] = Vec::from_iter(fixture.ledger.list_due_upgrades()).try_into().unwrap();
+    let upgrades = Vec::from_iter(fixture.ledger.list_due_upgrades());
     assert!(fixture.ledger.is_under_current_rules(&[]));
-    assert!(fixture.ledger.is_under_current_rules(&[
-        first.clone(),
-        second.clone(),
-        third.clone(),
-        batch.clone()
-    ]));
-    assert!(!fixture.ledger.is_under_current_rules(&[first.clone(), second.clone(), batch.clone(), third]));
-    assert!(!fixture.ledger.is_under_current_rules(&[first.clone(), batch.clone(), second]));
-    assert!(!fixture.ledger.is_under_current_rules(&[batch.clone(), first]));
+    for index in 0..=upgrades.len() {
+        let mut items = upgrades.clone();
+        items.insert(index, batch.clone());
+        assert_eq!(fixture.ledger.is_under_current_rules(&items), index == upgrades.len());
+    }
     for item in [&batch, &motion, &checked, &funding] {
         assert_eq!(get_error_code(fixture.apply_item(item.clone())), ErrorCode::UnsupportedVersion);
     }
@@ -101,14 +97,14 @@ fn only_the_due_upgrade_is_valid_and_only_once() {
     let mut fixture = Fixture::with_rules(4, 1, 1);
     let chain_id = fixture.consortium.chain_id;
     let build_upgrade = |version| Item::Motion(Box::new(SignedMotion::build_upgrade(chain_id, version)));
-    for expected_version in [1, 2, 3, 4] {
-        for version in (0..=5).filter(|&version| version != expected_version + 1 || version > 4) {
+    for expected_version in 1..=5 {
+        for version in (0..=6).filter(|&version| version != expected_version + 1 || version > 5) {
             fixture.apply_item(build_upgrade(version)).unwrap_err();
             let approved = fixture.apply_motion(MotionAction::UpgradeRules { version });
             assert_eq!(get_error_code(approved), ErrorCode::InvalidMotion);
         }
         assert_eq!(fixture.ledger.get_rules_version(), expected_version);
-        assert_eq!(fixture.apply_item(build_upgrade(expected_version + 1)).is_ok(), expected_version < 4);
+        assert_eq!(fixture.apply_item(build_upgrade(expected_version + 1)).is_ok(), expected_version < 5);
     }
 }
 
@@ -129,9 +125,11 @@ fn a_halted_ledger_upgrades_and_a_snapshot_keeps_its_version() {
 }
 
 #[test]
-fn only_the_upgrade_to_version_4_closes_the_epoch_which_keeps_its_first_rules() {
+fn only_an_upgrade_to_version_4_or_later_closes_the_epoch_which_keeps_its_first_rules() {
     let mut fixture = Fixture::with_rules(4, 1, 1);
-    for (upgrade, is_closing) in std::iter::zip(fixture.ledger.list_due_upgrades(), [false, false, true]) {
+    for (upgrade, is_closing) in
+        std::iter::zip(fixture.ledger.list_due_upgrades(), [false, false, true, true])
+    {
         fixture.apply_item(upgrade).unwrap();
         assert_eq!(fixture.ledger.is_closing(), is_closing);
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use meridel_types::{
     BankId, BatchResult, CancellationKey, DAY_MS, Outcome, PublicKey, SignedBatch, compute_delegation_digest,
+    find_whole_number,
 };
 
 use crate::{BatchSignature, Event, Findings, Key, KeyUse, Reference, keys::UseKind, require};
@@ -198,6 +199,9 @@ impl Reference {
             "position {position} requires a streak that has ended"
         );
         self.use_transaction_ids(batch, result, is_in_streak && signer_id.is_some(), findings);
+        if *result != BatchResult::Conflict {
+            self.use_number(batch, findings);
+        }
         if let Some(link) = batch.chain_link {
             let last_number = self.last_link_numbers.insert((debtor, link.is_urgent), link.number);
             let is_linked =
@@ -230,6 +234,29 @@ impl Reference {
             position,
             kind: UseKind::Predecessor { day: get_day(time_ms) },
         }));
+    }
+
+    fn use_number(&self, batch: &SignedBatch, findings: &mut Findings) {
+        let Some(digits) =
+            find_whole_number(&batch.batch_id).filter(|_| self.get_rule_set().checks_id_spellings)
+        else {
+            return;
+        };
+        let (key, position, day) = (Key::from_number(batch.debtor, digits), self.size, get_day(self.time_ms));
+        if let Some(ledger_size) = batch.history_check.map(|check| check.ledger_size) {
+            require!(
+                findings,
+                ledger_size >= self.version_5_position,
+                Admission,
+                "position {position} has a numeric id and a history check from before rules 5"
+            );
+            findings.key_uses.push(KeyUse {
+                key,
+                position,
+                kind: UseKind::CheckedNumber { ledger_size, day },
+            });
+        }
+        findings.key_uses.push(KeyUse { key, position, kind: UseKind::Number { day } });
     }
 
     fn use_transaction_ids(

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use meridel_types::{
-    BankId, Decision, EquivocationProof, ExclusionCause, KeyRole, Member, Motion, MotionAction, Nonce,
+    BankId, Decision, EquivocationProof, ExclusionCause, Hash, KeyRole, Member, Motion, MotionAction, Nonce,
     Outcome, ProvenVotingKey, RULES_VERSION, Refusal, SignedMotion, SignedStatement, Statement, VotingKey,
 };
 
@@ -164,7 +164,11 @@ impl Reference {
     ) {
         self.check_motion(signed, self.time_ms, findings);
         let (position, action) = (self.size, &signed.motion.action);
-        let key = Key::from_hash(signed.motion.compute_digest());
+        let mut key = Key::from_hash(signed.motion.compute_digest());
+        // Rules 5 remember their own freezes. One of rules 4 whose record was dropped can execute once more.
+        if self.get_rule_set().separates_own_motions && matches!(action, MotionAction::Freeze { .. }) {
+            key = Key::from_hash(Hash::digest_value("reference/freeze", &key));
+        }
         findings.key_uses.push(KeyUse { key, position, kind: UseKind::Item });
         let is_rejected =
             matches!(decision, Decision::Rejected(_)) && !matches!(action, MotionAction::UpgradeRules { .. });
@@ -383,6 +387,9 @@ impl Reference {
                 findings.events.push(Event::RulesUpgraded);
                 if !self.get_rule_set().has_policy {
                     self.upgrade_time_ms = self.time_ms;
+                }
+                if !self.get_rule_set().checks_id_spellings {
+                    self.version_5_position = position;
                 }
                 self.rules_version = version;
                 if self.get_rule_set().starts_with_epoch {

@@ -25,6 +25,11 @@ impl Key {
         Self::from_hash(Hash::digest_value("reference/batch-id", &(debtor, batch_id)))
     }
 
+    /// Takes a normalized batch id.
+    pub(crate) fn from_number(debtor: BankId, digits: &str) -> Self {
+        Self::from_hash(Hash::digest_value("reference/number", &(debtor, digits)))
+    }
+
     pub(crate) fn from_uetr(debtor: BankId, uetr: Uetr) -> Self {
         Self::from_hash(Hash::digest_parts(&[b"reference/uetr", &uetr.0, debtor.as_bytes()]))
     }
@@ -55,6 +60,10 @@ pub(crate) enum UseKind {
     CheckedTransaction { ledger_size: u64, day: u32 },
     /// A signer's batch with the transaction id was executed on `day`.
     Transaction { day: u32 },
+    /// The history check of the entry of `day` covers `ledger_size` entries, and its free batch id is the number.
+    CheckedNumber { ledger_size: u64, day: u32 },
+    /// A batch took a spelling of the number as its id on `day`.
+    Number { day: u32 },
 }
 
 /// Sorts by key, and then in ledger order.
@@ -146,7 +155,15 @@ impl KeyState {
                 ExactlyOnce,
                 "the history check of position {position} lacks position {holder:?}, which has its transaction id"
             ),
-            UseKind::Transaction { day } => *self = Self { holder: Some(position), end_day: day + 1 },
+            UseKind::CheckedNumber { ledger_size, day } => require!(
+                findings,
+                !self.is_live(day) || holder < Some(ledger_size),
+                ExactlyOnce,
+                "the history check of position {position} lacks position {holder:?}, which has another spelling of its id"
+            ),
+            UseKind::Transaction { day } | UseKind::Number { day } => {
+                *self = Self { holder: Some(position), end_day: day + 1 }
+            }
             UseKind::BatchId { is_conflict, day, end_day } => {
                 let is_reserved = day < self.end_day;
                 require!(

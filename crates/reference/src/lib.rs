@@ -84,6 +84,8 @@ pub struct Reference {
     streaks: BTreeMap<BankId, (Option<u64>, u64, u64)>,
     /// The ledger time at which rules 1 ended.
     upgrade_time_ms: u64,
+    /// The position of the entry that started rules 5, or 0.
+    version_5_position: u64,
     /// The times from which motions have turned ledger time back.
     reset_origins: BTreeSet<u64>,
     /// The replaced keys that can still convict their bank, the oldest first, each with its last epoch.
@@ -125,6 +127,7 @@ impl Reference {
             last_link_numbers: BTreeMap::new(),
             streaks: BTreeMap::new(),
             upgrade_time_ms: 0,
+            version_5_position: 0,
             reset_origins: BTreeSet::new(),
             retired_keys: Vec::new(),
             refusal_causes: BTreeMap::new(),

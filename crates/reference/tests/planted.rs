@@ -473,3 +473,39 @@ fn an_expired_withdrawal_uses_none_of_the_allowance_for_unsettled_transfers() {
     assert_eq!(history.append(EntryBody::Batch { batch, result: BatchResult::Expired }), []);
     assert_eq!(history.pay(Settled), []);
 }
+
+#[test]
+fn a_history_check_covers_other_spellings_from_version_5() {
+    for (version, batch_id, ledger_size, expected) in
+        [(5, "042", 0, &[Rule::ExactlyOnce][..]), (5, "042", 1, &[]), (5, "043", 0, &[]), (4, "042", 0, &[])]
+    {
+        let mut history = History::new(version);
+        assert_eq!(history.pay_with(0, &[(1, Settled)], |batch| batch.batch_id = "42.0".into()), []);
+        let violations = history.pay_with(0, &[(1, DuplicateUetr)], |batch| {
+            batch.batch_id = batch_id.into();
+            batch.history_check = Some(HistoryCheck { ledger_size, date: batch.date });
+        });
+        assert_eq!(violations, expected, "{batch_id} at size {ledger_size} under rules {version}");
+    }
+}
+
+#[test]
+fn a_numeric_id_needs_a_history_check_that_reaches_version_5() {
+    for (ledger_size, expected) in [(0, &[Rule::Admission][..]), (1, &[])] {
+        let mut history = History::new(4);
+        assert_eq!(history.pay(Settled), []);
+        assert_eq!(history.append_motion(SignedMotion::build_upgrade(history.consortium.chain_id, 5)), []);
+        let add_check =
+            |batch: &mut Batch| batch.history_check = Some(HistoryCheck { ledger_size, date: batch.date });
+        assert_eq!(history.pay_with(0, &[(1, DuplicateUetr)], add_check), expected);
+    }
+}
+
+#[test]
+fn a_freeze_of_version_5_executes_once() {
+    let (mut history, bank) = (History::new(5), get_bank(0));
+    let freeze = history.consortium.approve_motion(MotionAction::Freeze { bank }, 9);
+    assert_eq!(history.append_motion(freeze.clone()), []);
+    assert_eq!(history.pass(MotionAction::Unfreeze { bank, position: 0 }), []);
+    assert_eq!(history.append_motion(freeze), [Rule::ExactlyOnce]);
+}

@@ -21,7 +21,7 @@ impl Availability<'_> {
         let request = match &request {
             // The quorum may return only once a bank has learned that its transport key is replaced.
             Request::Submit(Item::Motion(signed)) if self.is_recovering => {
-                let position = self.chain.ledger.find_motion_position(&signed.motion.compute_digest());
+                let position = self.chain.ledger.find_motion_position(&signed.motion);
                 position.map_or(request, |position| Request::GetReceipt { position })
             }
             _ => request,

@@ -11,8 +11,8 @@ use meridel_sim::{
 };
 use meridel_types::{
     Accusation, Batch, BatchResult, DEFAULT_VALIDITY_MS, Date, EntryBody, ErrorCode, Item, MAX_AMOUNT,
-    MAX_MOTION_VALIDITY_MS, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome, StatementKind,
-    Transfer, Uetr, WorkUnit,
+    MAX_MOTION_VALIDITY_MS, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome, RULES_VERSION,
+    StatementKind, Transfer, Uetr, WorkUnit,
     api::{Request, Response, Verdict},
 };
 
@@ -80,7 +80,7 @@ fn the_first_leader_upgrades_the_rules_before_any_batch() -> TestResult {
     sync_from_snapshot(&mut cluster, 3)?;
     assert_eq!(commit_payment(&mut cluster, 3, "second", 1)?, Outcome::DuplicateUetr);
     cluster.settle()?;
-    assert!((0..4).all(|node| cluster.get_status(node).rules_version == 4));
+    assert!((0..4).all(|node| cluster.get_status(node).rules_version == RULES_VERSION));
     Ok(())
 }
 

@@ -410,7 +410,7 @@ fn known_issue_a_voter_that_still_downloads_staged_batches_refuses_its_clients()
 #[test]
 #[should_panic(expected = "waits over 150000000 us")]
 fn known_issue_the_last_of_four_files_can_take_three_minutes_on_2_mbit_s() {
-    for seed in [13, 5, 11] {
+    for seed in [360, 13, 5, 11] {
         check_staged_batches_on_slow_links(7, 2, 4, seed).unwrap();
     }
 }

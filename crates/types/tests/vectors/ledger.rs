@@ -39,6 +39,11 @@ fn generate_valid_cases(ledger: &TestLedger) -> Vec<Value> {
     let status_query = ReadQuery { bank: None, include_members: true, ..build_query() };
     let cases = [
         ("genesis", "genesis", json!(ledger.consortium.genesis)),
+        (
+            "genesis of version 5",
+            "genesis",
+            json!(Genesis { version: 5, ..Genesis::clone(&ledger.consortium.genesis) }),
+        ),
         ("batch", "batch", json!(build_full_batch(&ledger.consortium))),
         (
             "delegated withdrawal",
@@ -71,7 +76,7 @@ fn damage_genesis(ledger: &TestLedger, mut damages: Damages<'_>) {
     let (first, second) = (&genesis.members[0], &genesis.members[1]);
     let other_scheme = SCHEMES.into_iter().find(|scheme| *scheme != genesis.signature_scheme);
     damages.add("version 0", "/version", 0, UnsupportedVersion);
-    damages.add("version 5", "/version", 5, UnsupportedVersion);
+    damages.add("version 6", "/version", 6, UnsupportedVersion);
     damages.add("fewer than 3f + 1 voters", "/fault_bound", 2, InvalidGenesis);
     damages.add("keys of another scheme", "/signature_scheme", other_scheme, InvalidKey);
     damages.add("repeated member", "/members/1", first, InvalidGenesis);
