@@ -310,7 +310,12 @@ fn compute_statement_digest(header: &StatementHeader) -> Hash {
         StatementHeader { is_replacement: true, .. } => "meridel/replacement-statement/1",
         _ => return Hash::digest_value("meridel/account-statement/1", &period),
     };
-    Hash::digest_value(domain, &(period, positions.start, positions.end))
+    let digest = Hash::digest_value(domain, &(period, positions.start, positions.end));
+    // Whether an open period counts as reopened depends on its last day, which `end_ms` does not show.
+    if header.is_replacement && !header.is_final {
+        return Hash::digest_value("meridel/interim-replacement/1", &digest);
+    }
+    digest
 }
 
 #[derive(Clone, Copy)]
@@ -343,8 +348,15 @@ fn build_preamble(
     let &StatementHeader { start_ms, end_ms, is_final, page, .. } = header;
     let mut digest = compute_statement_digest(header);
     // An importer that does not know pages would drop all but the first if they shared an id.
+    let is_first_page = page.is_none_or(|page| page.get_number() == 1);
     if let Some(indexes) = page.map(StatementPage::get_indexes) {
-        digest = Hash::digest_value("meridel/statement-page/1", &(digest, indexes.start, indexes.end));
+        // Version 1 of a page had `ITBD` between pages, and one id never has other bytes.
+        let domain = if is_first_page && is_last_page {
+            "meridel/statement-page/1"
+        } else {
+            "meridel/statement-page/2"
+        };
+        digest = Hash::digest_value(domain, &(digest, indexes.start, indexes.end));
     }
     let statement_id = &digest.to_string()[..32];
     let mut xml = XmlWriter::start_document(schema.message_name);
@@ -366,16 +378,30 @@ fn build_preamble(
     xml.close_element();
     write_account(&mut xml, account);
     let [first_ms, last_ms] = entry_times_ms.unwrap_or([start_ms; 2]);
-    let (first_code, first_ms) =
-        if page.is_none_or(|page| page.get_number() == 1) { ("OPBD", start_ms) } else { ("ITBD", first_ms) };
-    let last_code = if is_final && is_last_page { "CLBD" } else { "ITBD" };
+    let first_ms = if is_first_page { start_ms } else { first_ms };
     let last_ms = if is_last_page { header.get_last_ms() } else { last_ms };
-    for (code, balance, time_ms, is_current) in [
-        (first_code, summary.opening_balance, first_ms, false),
-        (last_code, summary.closing_balance, last_ms, is_last_page && !is_final),
+    for (is_closing, balance, time_ms, is_between_pages) in [
+        (false, summary.opening_balance, first_ms, !is_first_page),
+        (true, summary.closing_balance, last_ms, !is_last_page),
     ] {
+        let is_current = is_closing && is_last_page && !is_final;
         xml.open_element("Bal");
-        xml.write_text("Tp/CdOrPrtry/Cd", code);
+        let code = if is_current {
+            "ITBD"
+        } else if is_closing {
+            "CLBD"
+        } else {
+            "OPBD"
+        };
+        // Importers need `OPBD` and `CLBD` on each page.
+        if is_between_pages {
+            xml.open_element("Tp");
+            xml.write_text("CdOrPrtry/Cd", code);
+            xml.write_text("SubTp/Cd", "INTM");
+            xml.close_element();
+        } else {
+            xml.write_text("Tp/CdOrPrtry/Cd", code);
+        }
         // A limit that the schema cannot represent must not fail the statement.
         if is_current
             && header.credit_limit > 0

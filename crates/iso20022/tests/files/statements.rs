@@ -82,6 +82,29 @@ fn an_open_period_has_an_interim_balance_and_its_own_id() {
 }
 
 #[test]
+fn an_interim_statement_with_the_note_of_a_replacement_has_its_own_id() {
+    let [plain, replacement] = [false, true].map(|is_replacement| {
+        let header = StatementHeader { is_final: false, is_replacement, ..build_header() };
+        write_statement(Camt053, header, &build_entries()).unwrap()
+    });
+    assert!(replacement.contains("REPLACEMENT"));
+    assert_ne!(select_texts(&plain, "Stmt/Id"), select_texts(&replacement, "Stmt/Id"));
+}
+
+/// One id always has the same bytes, also across releases.
+#[test]
+fn a_closed_statement_and_its_single_page_have_the_bytes_of_0_5_0() {
+    let statements = [Camt053, Camt053v2].map(|format| {
+        [None, Some(1)].map(|number| {
+            let page = StatementPage::from_options(format, number, None).unwrap();
+            write_statement(format, StatementHeader { page, ..build_header() }, &build_entries()).unwrap()
+        })
+    });
+    let digest = meridel_types::Hash::digest_parts(&[statements.concat().concat().as_bytes()]);
+    assert_eq!(digest.to_string(), "034c51defbfa70fdfb1ef9263c7c7bb6343cb6239703f6c5fa503e16e4483aed");
+}
+
+#[test]
 fn pages_have_each_entry_once_and_chain_their_balances() {
     for (format, pagination) in [(Camt053, "StmtPgntn"), (Camt053v2, "MsgPgntn")] {
         let write = |number: Option<u32>| {
@@ -91,7 +114,9 @@ fn pages_have_each_entry_once_and_chain_their_balances() {
         let (whole, pages) = (write(None), [1, 2, 3].map(Some).map(write));
         let select = |path: &str| pages.each_ref().map(|xml| select_texts(xml, path)).concat();
         assert_eq!(select("NtryRef"), select_texts(&whole, "NtryRef"));
-        assert_eq!(select("CdOrPrtry/Cd"), ["OPBD", "ITBD", "ITBD", "ITBD", "ITBD", "CLBD"]);
+        assert_eq!(select("CdOrPrtry/Cd"), ["OPBD", "CLBD"].repeat(3));
+        let intermediate_counts = pages.each_ref().map(|xml| select_texts(xml, "SubTp/Cd").concat());
+        assert_eq!(intermediate_counts, ["INTM", "INTMINTM", "INTM"]);
         assert_eq!(select("Bal/Amt"), ["1000.00", "250.05", "250.05", "247.00", "247.00", "247.40"]);
         assert_eq!(select("TtlNtries/NbOfNtries"), ["2", "2", "1"]);
         assert_eq!(select(&format!("{pagination}/PgNb")), ["1", "2", "3"]);
