@@ -1,7 +1,7 @@
 //! Detects cells that two stray quotation marks have merged, such as ditto or inch marks. The result is
 //! valid CSV, so only the values show that the author meant the marks as text.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, cell::Cell};
 
 use crate::{
     BankName, Directory, Reason, Rejection,
@@ -14,6 +14,8 @@ use crate::{
 
 /// Longer text is no bank, amount or date. This bounds the work for each reading of a row.
 const MAX_VALUE_BYTES: usize = 256;
+/// A row can have dozens of readings, so the size of a file does not bound the work.
+const MAX_EXAMINED_LINE_COUNT: usize = 2_000_000;
 
 pub(crate) struct MergeDetector<'a> {
     delimiter: char,
@@ -23,6 +25,8 @@ pub(crate) struct MergeDetector<'a> {
     /// In the order of `REQUIRED_COLUMNS`.
     required_indexes: [usize; 3],
     directory: &'a Directory,
+    /// The lines in all readings of the rows below the header so far.
+    examined_line_count: Cell<usize>,
 }
 
 /// How well the cell of a line fits a required column.
@@ -61,6 +65,7 @@ impl<'a> MergeDetector<'a> {
             typed_columns: typed_columns.collect(),
             required_indexes: REQUIRED_COLUMNS.map(|name| find_index(name).expect("the header is valid")),
             directory,
+            examined_line_count: Cell::new(0),
         }
     }
 
@@ -125,7 +130,14 @@ impl<'a> MergeDetector<'a> {
         if !row.cells.as_slice().contains('\n') {
             return Ok(());
         }
-        row.list_readings(self.delimiter).try_for_each(|lines| self.check_lines(lines, is_header))
+        let line_count = if is_header { 0 } else { row.text.matches('\n').count() };
+        row.list_readings(self.delimiter).try_for_each(|lines| {
+            self.examined_line_count.update(|count| count + line_count);
+            if self.examined_line_count.get() > MAX_EXAMINED_LINE_COUNT {
+                return Err(Reason::TooLarge.with("the file's quoted cells have too many line breaks"));
+            }
+            self.check_lines(lines, is_header)
+        })
     }
 
     fn check_lines<'row>(

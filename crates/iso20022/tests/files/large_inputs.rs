@@ -51,3 +51,17 @@ fn refuses_a_long_value_of_the_whole_batch() {
         assert_rejected(parse_xml(text), Reason::Malformed, &format!("row 2: {column} has more than"));
     }
 }
+
+#[test]
+fn bounds_the_lines_in_all_readings_of_quoted_cells() {
+    let build_file = |line_count| {
+        let row = format!(
+            "B002ZZT0,EUR,1.00,b,2027-01-08,{}\"{}\"\n",
+            "\"a,b\",".repeat(5),
+            "\n".repeat(line_count)
+        );
+        format!("creditor,currency,amount,batch_id,date,a,b,c,d,e,f\n{row}")
+    };
+    assert_rejected(parse_xml(build_file(1_000)), Reason::Malformed, "\"a\"");
+    assert_rejected(parse_xml(build_file(200_000)), Reason::TooLarge, "too many line breaks");
+}
