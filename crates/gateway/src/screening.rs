@@ -101,6 +101,7 @@ impl Driver {
         rejection: Rejection,
         sender: &impl RecordSender,
     ) -> Result<(PaymentResult, StatusReport)> {
+        sender.check_authority().await?;
         let ledger = self.scan_history().await?.0.ledger;
         let time_ms = Some(ledger.time_ms);
         let payment = Arc::new(self.identify_payment(message, time_ms).await?.0);

@@ -7,6 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use meridel_types::{Error, ErrorCode};
+use percent_encoding::percent_decode_str;
 
 /// Messages can quote input, so their length is bounded.
 const MAX_MESSAGE_BYTES: usize = 1024;
@@ -64,6 +65,14 @@ pub async fn refuse_query(request: Request) -> Result<Request, HttpError> {
             Err(ErrorCode::Malformed.with(format!("{path} takes no parameter, but got {query:?}")).into())
         }
     }
+}
+
+/// The router would read each invalid byte as U+FFFD, and so answer for another identifier. The handler of a `POST`
+/// decides itself, since it may be the retry of a payment that an earlier release has read so.
+pub(super) fn refuse_invalid_query(method: &Method, uri: &Uri) -> Result<(), HttpError> {
+    let query = uri.query().filter(|_| method != Method::POST).unwrap_or_default();
+    let message = "a query parameter is not percent-encoded UTF-8";
+    percent_decode_str(query).decode_utf8().map(drop).map_err(|_| ErrorCode::Malformed.with(message).into())
 }
 
 /// Gives the router's own refusals, which are plain text or empty, the form of every other error.

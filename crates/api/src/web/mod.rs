@@ -169,6 +169,7 @@ async fn serve_request(
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let result = async {
         browser::refuse_foreign_pages(connection, &request)?;
+        error::refuse_invalid_query(&method, &uri)?;
         request.extensions_mut().insert(connection.clone());
         let Ok(response) = router.call(request).await;
         body::reserve_response(connection, &method, response).await

@@ -26,6 +26,26 @@ fn invalid_batch_id_in_a_path_is_not_found() {
 }
 
 #[apply(register_test!)]
+fn query_parameter_that_is_not_utf_8_is_refused_unless_it_is_a_retry() {
+    let cluster = Cluster::start();
+    // As an earlier release has read `M%E4rz`.
+    let position = cluster.submit_batch(cluster.build_batch("M\u{fffd}rz", &[(0, 100)])).position;
+    let gateway = cluster.start_gateway(0);
+    let post = |batch_id: &str| {
+        let query = format!("batch_id={batch_id}&date={}", get_date());
+        gateway.post_payment(&query, "text/csv", "creditor,currency,amount\nB002ZZT0,EUR,1.00\n")
+    };
+    assert_eq!(post("M%FCller").to_error(), (422, "malformed".into()));
+    assert_eq!(post("M%C3%BCller").to_json()["status"], "settled");
+    assert_eq!(post("M%E4rz").to_json()["position"], position);
+    assert_eq!(gateway.get_path("/v1/transfers?batch_id=M%FCller").to_error(), (400, "malformed".into()));
+    assert_eq!(
+        gateway.get_path("/v1/transfers?batch_id=M%C3%BCller").to_json()["transfers"][0]["outcome"],
+        "settled"
+    );
+}
+
+#[apply(register_test!)]
 fn value_date_without_a_zone_is_refused_only_while_it_is_new_and_ambiguous() {
     let mut cluster = Cluster::start_at_noon();
     let build_message = |number, day_count, offset: &str| {
