@@ -4,6 +4,7 @@ use std::fs;
 
 use meridel_gateway::create_backup;
 use meridel_keystore::create_private_file;
+use meridel_types::{Batch, ErrorCode, HistoryCheck};
 
 use crate::fixture::*;
 
@@ -48,6 +49,17 @@ fn daily_amount_outlasts_a_restore_and_a_lost_journal() {
     assert_eq!(post(&cluster.try_start_gateway(0, &config).unwrap(), "next", 1), 403);
     cluster.advance_clock(DAY_S);
     assert_eq!(post(&cluster.try_start_gateway(0, &config).unwrap(), "next", 1000), 200);
+}
+
+#[apply(register_test!)]
+fn daily_amount_is_charged_only_once_no_lost_signature_can_settle() {
+    let cluster = Cluster::start_at_noon();
+    let history_check = Some(HistoryCheck { ledger_size: cluster.get_ledger_size(), date: get_date() });
+    let delayed = Batch { history_check, ..cluster.build_batch("delayed", &[(0, 1000)]) };
+    let config = format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000");
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!(gateway.post_json("", &build_json("new", &[(0, 1000)])).status, 200);
+    assert_eq!(cluster.find_refusal_code(delayed), Some(ErrorCode::StaleHistoryCheck));
 }
 
 #[apply(register_test!)]
