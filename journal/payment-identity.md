@@ -33,7 +33,12 @@ The check of a message compares it with the transfers that have ended since its 
 So three facts decide, and the first two are exact. A check that held or signed the message at a ledger size up to the entry's position proves "before". A sequence number
 from after the scan of the entry proves "after". In between, the message is a copy if this journal requested the entry. Only for another client's entry, and a message that no check has seen, does the estimate decide.
 
-The check of an ordinary payment gains one lookup: the sequence number at the last ending.
+The estimate is a lower bound, so it errs towards not paying. On loopback at a load average of 100, 6 of 100 corrections that followed a library's cancellation without any pause got DS02.
+An upper bound would instead pay a copy now and then. The first conversion of a journal of 0.5.0 made the same error with a correction right after `DELETE`, where that release had
+promised to pay, so the conversion leaves a margin of 1 s.
+
+The check of an ordinary payment gains one lookup: the sequence number at the last ending. In three alternating runs of `time_journal` with 200,000 payments, in the test profile at a load
+average of 90, the journal's thread took 68, 64 and 61 us for each payment before the change, and 65, 62 and 65 us after it. The rates, 9,200 to 13,800 a second, varied more than the two differ.
 
 ## 3. No signature is renewed beside another spelling
 

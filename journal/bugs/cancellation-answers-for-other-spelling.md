@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `cancellation_answers_for_the_spelling_that_has_ended_last`.
+**Tests.** `cancellation_answers_for_the_spelling_that_has_ended_last`. It fails with the gateway of 0.5.0.

@@ -8,4 +8,4 @@
 
 **Cost.** A message without an id searches the index for its UETRs twice more.
 
-**Tests.** `cancelled_message_keeps_its_second_generated_id_in_every_journal` and `check_finds_the_cancellation_under_another_generated_id`.
+**Tests.** `cancelled_message_keeps_its_second_generated_id_in_every_journal` and `check_finds_the_cancellation_under_another_generated_id`. Each fails with the gateway of 0.5.0.

@@ -8,4 +8,4 @@
 
 **Cost.** One more read for such a file.
 
-**Test.** `fenced_gateway_gives_no_final_refusal_of_a_readable_payment`.
+**Test.** `fenced_gateway_gives_no_final_refusal_of_a_readable_payment`. It fails with the gateway of 0.5.0.

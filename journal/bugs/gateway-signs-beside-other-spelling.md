@@ -8,4 +8,4 @@
 
 **Cost.** One entry in such a race, in place of an expired copy.
 
-**Tests.** `signed_payment_is_a_conflict_once_a_correction_has_another_spelling_of_its_id` and `rejected_payment_has_the_result_of_another_spelling_that_has_settled`.
+**Tests.** `signed_payment_is_a_conflict_once_a_correction_has_another_spelling_of_its_id` and `rejected_payment_has_the_result_of_another_spelling_that_has_settled`. Each fails with the gateway of 0.5.0.

@@ -8,4 +8,4 @@
 
 **Cost.** Two fresh reads a second while such a copy is held. A transfer that another client has queued in the last 10 s may not be indexed, so its copy can still pass the limit.
 
-**Test.** `copy_behind_a_waiting_transfer_counts_as_held_and_makes_no_payment_wait_for_a_read`.
+**Test.** `copy_behind_a_waiting_transfer_counts_as_held_and_makes_no_payment_wait_for_a_read`. It fails with the gateway of 0.5.0, at the limit, which it tests first.

@@ -8,4 +8,4 @@
 
 **Cost.** One entry for 64 withdrawals, after each new key and once after the upgrade.
 
-**Tests.** `gateway_records_only_its_own_withdrawals_again_for_a_new_payment_key`.
+**Tests.** `gateway_records_only_its_own_withdrawals_again_for_a_new_payment_key`. It fails with the gateway of 0.5.0.

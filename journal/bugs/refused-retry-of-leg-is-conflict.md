@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `retry_that_the_parser_refuses_has_its_terms_and_its_generated_id`.
+**Tests.** `retry_that_the_parser_refuses_has_its_terms_and_its_generated_id`. It fails with the gateway of 0.5.0.

@@ -8,4 +8,4 @@
 
 **Cost.** One more entry for each withdrawn leg. Version 6 of the journal.
 
-**Tests.** `withdrawn_message_stays_unpaid_without_its_terms_or_atomic`, and `withdrawal_of_version_5_covers_its_leg_without_terms_and_its_earlier_copies`.
+**Tests.** `withdrawn_message_stays_unpaid_without_its_terms_or_atomic`, and `withdrawal_of_version_5_covers_its_leg_without_terms_and_its_earlier_copies`. The first fails with the gateway of 0.5.0. The second asserts the state before the conversion too.

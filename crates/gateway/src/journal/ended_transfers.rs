@@ -27,6 +27,10 @@ use crate::{
     message::Payment,
 };
 
+/// Version 5 of the journal did not record which messages it had accepted before an ending, and the estimated time of
+/// an acceptance lags by the duration of a read. A message within this time of such an ending goes on as a correction.
+pub(super) const CONVERSION_MARGIN_MS: u64 = 1000;
+
 /// The entry that has ended a transfer unpaid, and what it shows about the messages that preceded it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Ending {
@@ -231,7 +235,7 @@ pub(super) fn find_ended_repetition(
             let request_key = Table::CancellationRequests.build_number_key(settlement.position, &[]);
             let ending = Ending {
                 position: status.position,
-                time_ms: status.time_ms,
+                time_ms: status.time_ms.saturating_sub(if end.is_some() { 0 } else { CONVERSION_MARGIN_MS }),
                 earliest_ms: 0,
                 // Version 5 of the journal stored none.
                 sequences: 0..end.unwrap_or(u64::MAX),

@@ -12,7 +12,7 @@ use rusqlite::Row;
 
 use super::{
     claims::{Claim, get_deletion_ms, insert_claim, prepare_claim},
-    ended_transfers::{advance_ending_sequence, record_withdrawn_transfers},
+    ended_transfers::{CONVERSION_MARGIN_MS, advance_ending_sequence, record_withdrawn_transfers},
     index::record_transaction_ids,
     keys::{Table, get_final_number},
     lost_signatures::mark_lost_signatures,
@@ -48,7 +48,8 @@ enum OldResult {
 pub(super) fn migrate_version_5(records: Records) -> Result<()> {
     for batch_id in list_all_withdrawn_ids(records)? {
         for stored in list_payments(records, &batch_id)?.iter().filter(|stored| stored.is_withdrawn()) {
-            let time_ms = read_result_time_ms(records, &stored.payment.batch.batch_id)?;
+            let time_ms = read_result_time_ms(records, &stored.payment.batch.batch_id)?
+                .saturating_sub(CONVERSION_MARGIN_MS);
             // The position is unknown, and no later check precedes it.
             record_withdrawn_transfers(records, stored.sequence, &stored.payment, 0, time_ms)?;
             record_own_withdrawal(records, &stored.payment)?;
@@ -265,14 +266,14 @@ mod tests {
     fn withdrawal_of_version_5_covers_its_leg_without_terms_and_its_earlier_copies() {
         run_with_records(|records| {
             let payments =
-                [("leg", 10), ("copy", 20), ("afterwards", 40)].map(|(id, time_ms)| build_leg(id, time_ms));
+                [("leg", 10), ("copy", 20), ("afterwards", 2990)].map(|(id, time_ms)| build_leg(id, time_ms));
             for payment in &payments {
                 insert_payment(records, payment, &payment.compute_identity(), None).unwrap();
             }
             record_unpublished_withdrawal(records, &payments[0]).unwrap();
-            // Version 5 stored only the result, here with the ledger time 30.
+            // Version 5 stored only the result, here with the ledger time 3000. The estimate of the last acceptance lags.
             let refusal = serde_json::to_vec(&Refusal::from_withdrawal()).unwrap();
-            records.put_value(&Table::Results.build_id_key("leg", b"leg"), &(30u64, 1u8, refusal)).unwrap();
+            records.put_value(&Table::Results.build_id_key("leg", b"leg"), &(3000u64, 1u8, refusal)).unwrap();
             remove_pending(records, 0).unwrap();
             let outright = payments[0].find_form_without_terms().unwrap();
             let list_stopped = || {

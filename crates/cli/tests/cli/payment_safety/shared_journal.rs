@@ -391,3 +391,35 @@ fn retry_through_submit_keeps_the_queueing_and_the_delivery_that_the_gateway_has
         assert_eq!((batch.queue, batch.message.is_some()), (expected_queue, has_message), "{query}");
     }
 }
+
+#[test]
+fn retry_through_submit_delivers_the_file_that_the_gateway_has_accepted() {
+    let bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let message = Message::new("delivered", bank.get_date(), Format::Csv, vec![Payment::new(0)]);
+    let (gateway, text) = (bank.start_gateway(0).unwrap(), message.to_text());
+    wait_until(|| call_gateway(&format!("{}/healthz", gateway.url), None).unwrap().0 == 200);
+    bank.devnet.stop_all().unwrap();
+    let url = format!("{}/v1/payments?deliver=true&wait_ms=0", gateway.url);
+    assert_eq!(call_gateway(&url, Some((message.get_content_type(), text.as_bytes()))).unwrap().0, 202);
+    drop(gateway);
+    bank.start_nodes();
+    fs::write(bank.get_path("retry.csv"), text.replace('\n', "\r\n")).unwrap();
+    assert_eq!(bank.run_json("submit retry.csv --deliver --config client.toml")["position"], 0);
+    let config = bank.devnet.get_node(1).get_client_config_path();
+    bank.run_json(&format!("message --config {} --position 0 --output delivered", config.display()));
+    assert_eq!(fs::read_to_string(bank.get_path("delivered")).unwrap(), text);
+}
+
+#[test]
+fn cancellation_ends_the_copy_for_which_submit_has_waited() {
+    let bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let payment = Payment { amount: 1_000_000_000_000, ..Payment::new(0) };
+    let [original, copy, afterwards] = ["original", "copy", "afterwards"]
+        .map(|batch_id| Message::new(batch_id, bank.get_date(), Format::Csv, vec![payment.clone()]));
+    let submit = |message| bank.send_message(SUBMIT, "", message, SendOptions::default()).remove(0);
+    fs::write(bank.get_path("original.csv"), original.to_text()).unwrap();
+    assert_eq!(bank.run_json("submit original.csv --queue --config client.toml")["outcomes"][0], "queued");
+    assert_eq!(submit(&copy), Answer::Pending);
+    bank.run_json("queue cancel --batch-id original --config client.toml");
+    assert_eq!([&copy, &afterwards].map(submit), ["DS02", "AM04"].map(|code| Answer::Rejected(code.into())));
+}
