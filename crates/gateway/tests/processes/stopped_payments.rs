@@ -347,3 +347,57 @@ fn cancelled_message_without_an_id_is_corrected_by_other_times_only() {
     }
     assert_ne!(post_pending(&gateway, "atomic=false", &build_dated("NONREF", 1, 10, 1)), batch_id);
 }
+
+#[apply(register_test!)]
+fn known_issue_a_copy_in_another_journal_outlasts_a_withdrawal() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateways = [cluster.start_gateway(0), start_second_site(&cluster, None)];
+    for (gateway, batch_id) in std::iter::zip(&gateways, ["original", "copy"]) {
+        post_pending(gateway, "atomic=false", &build_dated(batch_id, 1, 10, 1));
+    }
+    assert_eq!(gateways[0].confirm_withdrawal("original"), 200);
+    drop(gateways);
+    cluster.advance_clock(DAY_S);
+    let codes = wait_for_codes(&start_second_site(&cluster, None), "copy").1;
+    assert_eq!(codes, "ACSC", "the known issue is fixed if the copy is DS02");
+}
+
+#[apply(register_test!)]
+fn known_issue_a_signed_copy_outlasts_the_cancellation_of_a_library() {
+    let cluster = start_unfunded();
+    fund_bank(&cluster, 100);
+    let delayed = capture_signed_batch(&cluster, &build_json("copy", &[(1, 100)]));
+    cluster.start_nodes();
+    fund_bank(&cluster, -100);
+    cancel_with_library(&cluster, queue_with_library(&cluster, "original", 1, 100));
+    fund_bank(&cluster, 100);
+    let settled_count = cluster.submit_batch(Batch::clone(&delayed)).entry.count_settled_transfers();
+    assert_eq!(settled_count, 1, "the known issue is fixed if the copy is stale");
+}
+
+#[apply(register_test!)]
+fn known_issue_a_new_journal_accepts_a_leg_that_0_5_0_has_withdrawn_without_its_terms() {
+    let cluster = Cluster::start_at_noon();
+    cluster.devnet.stop_all().unwrap();
+    cluster.copy_node_data("", "before");
+    cluster.start_nodes();
+    let (gateway, message) = (cluster.start_gateway(0), build_dated("leg", 1, 10, 3));
+    assert_eq!(gateway.confirm_withdrawal(&post_pending(&gateway, EURO_LEG, &message)), 200);
+    drop(gateway);
+    // That release recorded only the second of the two entries.
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let entry = runtime.block_on(client.get_committed_receipt(1)).unwrap().entry;
+    cluster.devnet.stop_all().unwrap();
+    cluster.copy_node_data("before", "");
+    cluster.delete_journal();
+    cluster.start_nodes();
+    cluster.submit_batch(Batch::clone(entry.as_batch().unwrap()));
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| gateway.get_path("/healthz").status == 200);
+    assert_eq!(gateway.post_xml("", &message).status, 202, "the known issue is fixed if the status is 422");
+    // The leg itself shows the journal what was withdrawn.
+    drop(gateway);
+    cluster.delete_journal();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!([EURO_LEG, ""].map(|query| gateway.post_xml(query, &message).list_codes()), [["DS02"]; 2]);
+}
