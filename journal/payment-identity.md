@@ -55,4 +55,4 @@ The journal revokes the signature with one entry, under any version, and then an
 
 - A leg that 0.5.0 withdrew, if no journal has its report any longer: its hash does not show that it had terms.
 - A copy under another id that only another journal holds, when its original is withdrawn: the entry has only hashes of the whole message.
-- A copy that another journal has signed and that is still in flight, when a library cancels the original: libraries revoke nothing.
+- A library's copy under another spelling, after a library's own cancellation: libraries compare ids exactly.

@@ -4,8 +4,8 @@
 
 **Cause.** A withdrawal ended one sequence number, and a cancellation one position.
 
-**Fix.** The check ends each copy that was accepted before that entry. A cancellation through a journal also revokes the checks that precede its batch, and names the batch for the libraries, whose copy with another spelling the randomized test then found to settle. See [the decision](../payment-identity.md).
+**Fix.** The check ends each copy that was accepted before that entry. Every cancellation also revokes the checks that precede its batch. One through a journal names the batch for the libraries, whose copy with another spelling the randomized test then found to settle. See [the decision](../payment-identity.md).
 
 **Cost.** One entry for each copy, and one lookup in each check. To pay such a copy, the bank must send it under a new id.
 
-**Tests.** `withdrawal_ends_the_copies_before_it_and_no_other_message`, `cancellation_by_any_client_ends_the_copies_before_it`, `cancellation_stops_the_copy_of_a_library_under_another_spelling`, `cancellation_ends_the_copy_for_which_submit_has_waited`, `unchecked_copy_of_a_leg_is_not_paid_outright` and `cancellation_revokes_a_signed_copy_of_another_journal`. Each fails with the gateway of 0.5.0.
+**Tests.** `withdrawal_ends_the_copies_before_it_and_no_other_message`, `cancellation_by_any_client_ends_the_copies_before_it`, `cancellation_stops_the_copy_of_a_library_under_another_spelling`, `cancellation_ends_the_copy_for_which_submit_has_waited`, `cancellation_by_a_library_revokes_a_signed_copy`, `unchecked_copy_of_a_leg_is_not_paid_outright` and `cancellation_revokes_a_signed_copy_of_another_journal`. Each fails with the gateway of 0.5.0.

@@ -156,6 +156,7 @@ fn describe_record(batch: &Batch) -> String {
             Some("revokes earlier signatures".into())
         }
         None if batch.cancellation.is_none() => None,
+        _ if batch.cancelled_position.is_some() => None,
         _ => Some("records a late refusal".into()),
     });
     let cancelled = batch.cancellation.iter().flat_map(|cancellation| &cancellation.batches);

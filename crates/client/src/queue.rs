@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use meridel_types::{BankId, Batch, BatchStatus, Date, ErrorCode, Outcome, QueuedTransfer, Receipt};
+use meridel_types::{
+    BankId, Batch, BatchStatus, Date, ErrorCode, Outcome, QueuedTransfer, Receipt, Withdrawal,
+};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 
@@ -94,11 +96,15 @@ impl Client {
         Ok(status)
     }
 
-    /// Returns the batch that cancels the waiting transfers of the own batch at `position`.
+    /// Returns the batch that cancels the waiting transfers of the own batch at `position`. That frees their
+    /// UETRs, so it also revokes any copy that a journal has signed before it saw that batch.
     pub fn build_queue_cancellation(&self, position: u64, ledger_time_ms: u64) -> Batch {
         let (chain_id, date) = (self.get_verifier().get_chain_id(), Date::from_unix_ms(ledger_time_ms));
         let expires_at_ms = ledger_time_ms + CANCELLATION_VALIDITY_MS;
-        Batch::build_queue_cancellation(chain_id, self.get_bank(), date, expires_at_ms, position)
+        let batch = Batch::build_queue_cancellation(chain_id, self.get_bank(), date, expires_at_ms, position);
+        let withdrawal =
+            Withdrawal { min_ledger_size: position.saturating_add(1), message: Vec::new(), delegation: None };
+        Batch { withdrawal: Some(withdrawal), ..batch }.with_cancelled_position(position)
     }
 
     async fn poll_status(

@@ -8,7 +8,7 @@ use meridel_types::{BankId, Batch, BatchStatus, Cancellation, Genesis, Hash, Tra
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    cancellation::{Record, RecordSender, list_cancelled_forms},
+    cancellation::{RecordSender, list_cancelled_forms},
     driver::{Driver, HaltError},
     message::{Message, Priority},
 };
@@ -137,14 +137,12 @@ impl Driver {
         self.fetch_status(cancelled_position).await.map(Some)
     }
 
-    /// Returns the batch that cancels the transfers of `position`. That frees their UETRs, so it also stops the
-    /// copies that a library may sign, and those that a journal has signed before it saw that batch.
+    /// Returns the batch that cancels the transfers of `position`, and also their copies that a library may sign.
     async fn prepare_cancellation(&self, position: u64, time_ms: u64) -> Result<Batch> {
         let entry = self.client.get_committed_receipt(position).await?.entry;
         let batches = list_cancelled_forms(entry.as_batch().context("a waiting transfer has no batch")?);
         self.journal.record_cancellation_request(position, batches.clone(), time_ms).await?;
         let batch = Batch {
-            withdrawal: Some(Record::from_revocation(position + 1).withdrawal),
             cancellation: Some(Cancellation { batches }),
             ..self.client.build_queue_cancellation(position, time_ms)
         };

@@ -363,7 +363,7 @@ fn known_issue_a_copy_in_another_journal_outlasts_a_withdrawal() {
 }
 
 #[apply(register_test!)]
-fn known_issue_a_signed_copy_outlasts_the_cancellation_of_a_library() {
+fn cancellation_by_a_library_revokes_a_signed_copy() {
     let cluster = start_unfunded();
     fund_bank(&cluster, 100);
     let delayed = capture_signed_batch(&cluster, &build_json("copy", &[(1, 100)]));
@@ -371,8 +371,7 @@ fn known_issue_a_signed_copy_outlasts_the_cancellation_of_a_library() {
     fund_bank(&cluster, -100);
     cancel_with_library(&cluster, queue_with_library(&cluster, "original", 1, 100));
     fund_bank(&cluster, 100);
-    let settled_count = cluster.submit_batch(Batch::clone(&delayed)).entry.count_settled_transfers();
-    assert_eq!(settled_count, 1, "the known issue is fixed if the copy is stale");
+    assert_stale(&cluster, &delayed);
 }
 
 #[apply(register_test!)]
