@@ -8,4 +8,4 @@
 
 **Cost.** None. The cancellation of another client's batch, whose size is unknown, still holds the larger room.
 
-**Test.** `cancellations_in_an_outage_block_no_report`. The tester's script failed before the fix, and passes with it.
+**Test.** `cancellations_in_an_outage_block_no_report`. Seen to fail with the fix disabled. The tester's script passes with it.

@@ -8,4 +8,4 @@
 
 **Cost.** A file with more is refused as too large. The header is not counted.
 
-**Test.** `bounds_the_lines_in_all_readings_of_quoted_cells`. The tester's script failed before the fix, and passes with it.
+**Test.** `bounds_the_lines_in_all_readings_of_quoted_cells`. Seen to fail with the fix disabled. The tester's script passes with it.

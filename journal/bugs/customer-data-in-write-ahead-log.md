@@ -8,4 +8,4 @@
 
 **Cost.** The log grows again after each truncation, so more syncs also write the file's size. That was not measured.
 
-**Test.** `deleted_request_leaves_every_file_while_idle_and_at_a_stop`. The tester's script failed before the fix, and passes with it.
+**Test.** `deleted_request_leaves_every_file_while_idle_and_at_a_stop`. Seen to fail with the fix disabled. The tester's script passes with it.

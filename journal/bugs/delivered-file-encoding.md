@@ -8,4 +8,4 @@
 
 **Cost.** A delivered CSV or JSON file with other characters than ASCII must be UTF-8, or have a byte-order mark.
 
-**Test.** `file_is_delivered_only_if_its_bytes_state_its_encoding`. The tester's script failed before the fix, and passes with it.
+**Test.** `file_is_delivered_only_if_its_bytes_state_its_encoding`. Seen to fail with the fix disabled. The tester's script passes with it.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `full_disk_gets_no_advice_to_discard_the_journal` has EMFILE. The tester's script failed before the fix, and passes with it.
+**Test.** `full_disk_gets_no_advice_to_discard_the_journal` has EMFILE. Seen to fail with the fix disabled. The tester's script passes with it.

@@ -8,4 +8,4 @@
 
 **Cost.** One more record for each foreign debit. `meridel submit` warns only if no gateway has used its journal.
 
-**Test.** `gateway_logs_and_keeps_a_foreign_debit_that_another_process_has_found`. The tester's script failed before the fix, and passes with it.
+**Test.** `gateway_logs_and_keeps_a_foreign_debit_that_another_process_has_found`. Seen to fail with the fix of the counter disabled; its check of the log was not. The tester's script passes with it.

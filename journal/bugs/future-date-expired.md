@@ -8,4 +8,4 @@
 
 **Cost.** `meridel submit` exits with 1 for them, not with 4.
 
-**Test.** `date_in_the_future_is_early_and_not_expired`. The tester's script failed before the fix, and passes with it.
+**Test.** `date_in_the_future_is_early_and_not_expired`. Seen to fail with the fix disabled. The tester's script passes with it.

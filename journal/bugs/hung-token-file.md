@@ -8,4 +8,4 @@
 
 **Cost.** A token file that takes over 5 s also fails a start.
 
-**Test.** `token_file_that_hangs_prevents_no_revocation`, for the gateway. The node uses the same functions, and has no test of its own. The tester's script failed before the fix, and passes with it.
+**Test.** `token_file_that_hangs_prevents_no_revocation`, for the gateway. The node uses the same functions, and has no test of its own. Seen to fail with the fix disabled. The tester's script passes with it.

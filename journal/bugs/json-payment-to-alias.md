@@ -8,4 +8,4 @@
 
 **Cost.** One read of the members for each such payment. A library's payment to an alias is still rejected by the ledger.
 
-**Test.** `json_to_an_alias_is_refused_and_leaves_its_id_free`. The tester's script failed before the fix, and passes with it.
+**Test.** `json_to_an_alias_is_refused_and_leaves_its_id_free`. Seen to fail with the fix disabled. The tester's script passes with it.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a user has no supplementary groups.
 
-**Test.** `root_becomes_a_user_without_an_account_while_the_name_service_is_unavailable`. The tester's script failed before the fix, and passes with it.
+**Test.** `root_becomes_a_user_without_an_account_while_the_name_service_is_unavailable`. Seen to fail with the fix disabled. The tester's script passes with it.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `invalid_batch_id_in_a_path_is_not_found`. The tester's script failed before the fix, and passes with it.
+**Test.** `invalid_batch_id_in_a_path_is_not_found`. Seen to fail with the fix disabled. The tester's script passes with it.

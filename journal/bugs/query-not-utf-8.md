@@ -8,4 +8,4 @@
 
 **Cost.** Such a sender must encode its URLs in UTF-8.
 
-**Test.** `query_parameter_that_is_not_utf_8_is_refused_unless_it_is_a_retry`. The tester's script failed before the fix, and passes with it.
+**Test.** `query_parameter_that_is_not_utf_8_is_refused_unless_it_is_a_retry`. Seen to fail with the fix disabled. The tester's script passes with it.

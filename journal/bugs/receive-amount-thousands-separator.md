@@ -8,4 +8,4 @@
 
 **Cost.** `160000.00` in JPY is refused too, as in a motion.
 
-**Test.** `receive_amount_with_a_thousands_separator_is_refused_unless_it_is_a_retry`. The tester's script failed before the fix, and passes with it.
+**Test.** `receive_amount_with_a_thousands_separator_is_refused_unless_it_is_a_retry`. Seen to fail with the fix disabled. The tester's script passes with it.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `return_gets_no_final_refusal_and_no_second_payment_from_a_wrong_ledger_time`, and `python/tests/test_return_periods.py`. The tester's script failed before the fix, and passes with it.
+**Test.** `return_gets_no_final_refusal_and_no_second_payment_from_a_wrong_ledger_time`, and `python/tests/test_return_periods.py`. Seen to fail with the fix disabled. The tester's script passes with it.

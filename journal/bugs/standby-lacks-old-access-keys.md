@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `missing_old_access_key_fails_doctor_and_closes_no_other_message`. The tester's script failed before the fix, and passes with it.
+**Test.** `missing_old_access_key_fails_doctor_and_closes_no_other_message`. Seen to fail with the fix disabled. The tester's script passes with it.

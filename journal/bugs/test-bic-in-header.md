@@ -8,4 +8,4 @@
 
 **Cost.** Such a file needs a read of the members. One that is held across the upgrade is suspended, like any file that the new parser refuses. The retry of a settled one keeps its result.
 
-**Test.** `test_bic_of_no_member_marks_a_test_on_a_live_ledger`. The tester's script failed before the fix, and passes with it.
+**Test.** `test_bic_of_no_member_marks_a_test_on_a_live_ledger`. Seen to fail with the fix disabled. The tester's script passes with it.

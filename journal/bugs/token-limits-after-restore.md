@@ -8,4 +8,4 @@
 
 **Cost.** Entries name no token, so on that day a limit can refuse more than it must. The first such payment costs one entry, and gets 503 in a halt or an outage. The resuming token gets no refund if the payment is rejected.
 
-**Test.** `daily_amount_outlasts_a_restore_and_a_lost_journal`, `daily_amount_is_charged_only_once_no_lost_signature_can_settle` and `token_resumes_the_payment_of_another_only_within_its_own_limits`. The tester's script failed before the fix, and passes with it.
+**Test.** `daily_amount_outlasts_a_restore_and_a_lost_journal`, `daily_amount_is_charged_only_once_no_lost_signature_can_settle` and `token_resumes_the_payment_of_another_only_within_its_own_limits`. Seen to fail with the fix disabled. The tester's script passes with it.

@@ -8,4 +8,4 @@
 
 **Cost.** A transfer that waits across a change expires early, after at least 23 hours. The libraries still sign the offset of the time at which a batch is due.
 
-**Test.** `waiting_transfer_has_its_business_day_until_it_expires`, for both changes in two zones. The tester's script failed before the fix, and passes with it.
+**Test.** `waiting_transfer_has_its_business_day_until_it_expires`, for both changes in two zones. Seen to fail with the fix disabled. The tester's script passes with it.

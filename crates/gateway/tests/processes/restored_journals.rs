@@ -18,7 +18,9 @@ fn restore_journal(cluster: &Cluster, gateway: Gateway) {
     let (backup, path) = (gateway.get_config_path().with_extension("backup"), cluster.get_journal_path(0));
     drop(gateway);
     cluster.delete_journal();
-    fs::rename(backup, path.parent().unwrap()).unwrap();
+    let directory = path.parent().unwrap();
+    fs::rename(backup.join(directory.file_name().unwrap()), directory).unwrap();
+    assert!(path.exists());
 }
 
 #[apply(register_test!)]
@@ -70,7 +72,7 @@ fn token_resumes_the_payment_of_another_only_within_its_own_limits() {
     let config = CONFIG.replace("['pay.token']", "['pay.token', 'other.token']")
         + "limits.'other.token'.daily_amount.EUR = 100";
     let gateway = cluster.try_start_gateway(0, &config).unwrap();
-    let payments = [("large", 900_000), ("small", 60), ("third", 60)]
+    let payments = [("small", 60), ("large", 900_000), ("third", 60)]
         .map(|(batch_id, amount)| build_json(batch_id, &[(0, amount)]));
     payments.iter().for_each(|payment| assert_eq!(gateway.post_json("wait_ms=0", payment).status, 202));
     back_up_journal(&gateway);
@@ -78,16 +80,17 @@ fn token_resumes_the_payment_of_another_only_within_its_own_limits() {
     cluster.start_nodes();
     let gateway = cluster.try_start_gateway(0, &config).unwrap();
     wait_until(|| gateway.get_path("/healthz").status == 200);
+    assert_eq!(gateway.get_metric("suspended_payments"), 3.0);
     let other = Caller { token: OTHER_TOKEN, ..gateway.clone() };
     assert_eq!(
         payments.each_ref().map(|payment| other.post_json("wait_ms=0", payment).status == 403),
-        [true, false, true]
+        [false, true, true]
     );
     gateway.wait_for_position("small");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 60);
-    gateway.post_json("", &payments[0]);
+    gateway.post_json("", &payments[1]);
     gateway.wait_for_position("large");
-    assert_eq!(other.post_json("", &payments[0]).status, 200);
+    assert_eq!(other.post_json("", &payments[1]).status, 200);
 }
 
 #[apply(register_test!)]
