@@ -9,7 +9,7 @@ import pytest
 import meridel
 
 ROOT = Path(__file__).parents[2] / "fixtures"
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 
 
 @pytest.mark.parametrize("scheme", ["ed25519", "bls12381"])

@@ -30,7 +30,7 @@ const BACKUP_ARCHIVE_NAME: &str = "backup.tar.xz";
 const NODE_CONFIG: &str = "--node-config banks/B001ZZT0/node.toml";
 const DATA_DIRECTORY: &str = "banks/B001ZZT0/data";
 const SCHEMES: [SignatureScheme; 2] = [SignatureScheme::Ed25519, SignatureScheme::Bls12381];
-const RELEASE_COUNT: usize = 4;
+const RELEASE_COUNT: usize = 5;
 const VOTER_COUNT: usize = 5;
 /// The bank whose first voting key is retired, from version 2 of the rules on.
 const ROTATED_BANK_INDEX: usize = 2;
@@ -435,6 +435,18 @@ fn write_history(workspace: &Workspace, devnet: &Devnet) -> usize {
         workspace.pass_motion("change-allowance 2048");
         workspace.run_json(&format!("receipt {config} --position 0 --output r.json"));
         submit_repeated_uetr(workspace, get_first_uetr(&read_entry(&workspace.get_path("r.json"))));
+    }
+    if devnet.get_genesis().version >= 4 {
+        workspace.write_file("unfunded.csv", "creditor,currency,amount\nB001ZZT0,EUR,2000000000.00\n");
+        let arguments = format!("unfunded.csv --queue --batch-id 0042 --date {}", workspace.date);
+        workspace.run_command(&format!("submit {} {arguments}", get_config(1)));
+        workspace.run_json(&format!("queue cancel {} --batch-id 0042", get_config(1)));
+        for command in ["freeze", "unfreeze"] {
+            workspace
+                .run_json(&format!("{command} {} --key banks/B002ZZT0/keys/governance.key", get_config(1)));
+        }
+        workspace.pass_motion("suspend B003ZZT0");
+        workspace.pass_motion("reinstate B003ZZT0");
     }
     workspace
         .write_file("mixed.csv", "creditor,currency,amount\nB001ZZT0,JPY,7\nB001ZZT0,EUR,2000000000.00\n");

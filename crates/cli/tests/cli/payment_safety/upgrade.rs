@@ -21,10 +21,14 @@ use crate::{
 };
 
 const FIRST_VERSION: &str = "0.1.0";
-pub const VERSIONS: [&str; 4] = [FIRST_VERSION, "0.2.0", "0.3.0", "0.4.0"];
+pub const VERSIONS: [&str; 5] = [FIRST_VERSION, "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
 /// Each archive holds a state directory that replaces the gateway's in the fixture of that version.
-pub const STATE_ARCHIVES: [(&str, &str); 3] =
-    [("0.3.0", "gateway-backup"), ("0.4.0", "gateway-backup"), ("0.3.0", "converted-by-0.4.0")];
+pub const STATE_ARCHIVES: [(&str, &str); 4] = [
+    ("0.3.0", "gateway-backup"),
+    ("0.4.0", "gateway-backup"),
+    ("0.5.0", "gateway-backup"),
+    ("0.3.0", "converted-by-0.4.0"),
+];
 /// The value date of the held payments, in days from the start.
 const HOLD_DAY_COUNT: u16 = 9;
 /// 2027-01-08T12:00:00Z. Every process has a shifted clock, so the test does not depend on the date.
@@ -251,7 +255,7 @@ fn check_stored_data(bank: &Bank, record: &Record) {
     }
 }
 
-/// The upgrade step: the journal has no files, so a payment without an entry is suspended until it is sent again.
+/// The step after a restore, or an upgrade from before 0.5.0: a payment without an entry is suspended until it is sent again.
 fn resend_pending_payments(session: &Session, record: &Record) {
     let is_pending = |attempt: &&Attempt| {
         attempt.sender == Sender::Gateway
@@ -378,7 +382,7 @@ pub fn open_fixture(workspace: Workspace, downtime_ms: u64) -> (Record, Bank, im
     (record, bank, (port_owner, port_workspace))
 }
 
-fn check_upgrade(workspace: Workspace, version: &str, downtime_ms: u64) {
+fn check_upgrade(workspace: Workspace, version: &str, is_backup: bool, downtime_ms: u64) {
     let (record, bank, _ports) = open_fixture(workspace, downtime_ms);
     check_stored_data(&bank, &record);
     bank.start_nodes();
@@ -391,7 +395,10 @@ fn check_upgrade(workspace: Workspace, version: &str, downtime_ms: u64) {
     };
 
     let is_in_window = downtime_ms < DAY_MS;
-    resend_pending_payments(&session, &record);
+    // Otherwise the pending payments must go on by themselves.
+    if is_backup || VERSIONS[..4].contains(&version) {
+        resend_pending_payments(&session, &record);
+    }
     check_gateway_reports(&mut session, &record, is_in_window);
     let in_flight = record.attempts.last().unwrap();
     let answers = session.send_message(in_flight.sender, &in_flight.message);
@@ -443,14 +450,14 @@ fn run_configured_release() -> (Workspace, String) {
 #[test]
 fn payments_continue_after_an_upgrade() {
     for version in VERSIONS {
-        check_upgrade(unpack_fixture(version), version, 600_000);
+        check_upgrade(unpack_fixture(version), version, false, 600_000);
     }
 }
 
 #[test]
 fn payments_continue_after_an_upgrade_past_the_duplicate_window() {
     for version in VERSIONS {
-        check_upgrade(unpack_fixture(version), version, u64::from(HOLD_DAY_COUNT) * DAY_MS);
+        check_upgrade(unpack_fixture(version), version, false, u64::from(HOLD_DAY_COUNT) * DAY_MS);
     }
 }
 
@@ -458,7 +465,7 @@ fn payments_continue_after_an_upgrade_past_the_duplicate_window() {
 fn payments_continue_from_an_old_backup_or_a_converted_journal() {
     for (version, name) in STATE_ARCHIVES {
         println!("{version}-{name}");
-        check_upgrade(unpack_state_fixture(version, name), version, 600_000);
+        check_upgrade(unpack_state_fixture(version, name), version, name == "gateway-backup", 600_000);
     }
 }
 
@@ -466,7 +473,7 @@ fn payments_continue_from_an_old_backup_or_a_converted_journal() {
 #[ignore = "needs MERIDEL_RELEASE_PROGRAM"]
 fn payments_continue_after_an_upgrade_of_the_running_release() {
     let (workspace, version) = run_configured_release();
-    check_upgrade(workspace, &version, 1000);
+    check_upgrade(workspace, &version, false, 1000);
 }
 
 #[test]
