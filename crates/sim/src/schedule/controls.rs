@@ -1,11 +1,12 @@
-//! What a schedule draws to exercise cancellations, freezes, suspensions and delivered messages.
+//! What a schedule draws to exercise cancellations, freezes, suspensions, delivered messages and spellings of ids.
 
 use meridel_types::{
-    Batch, Cancellation, CancelledBatch, Item, MAX_MESSAGE_BYTES, MotionAction, SealedMessage, api::Request,
+    Batch, Cancellation, CancelledBatch, HistoryCheck, Item, MAX_MESSAGE_BYTES, MotionAction, SealedMessage,
+    api::Request,
 };
 
 use super::{Schedule, WeightedAction};
-use crate::{Violation, get_bank};
+use crate::{Retry, Violation, get_bank};
 
 /// Returns the requests that the schedule of `seed` adds to the usual ones. Few schedules have any: a
 /// restricted bank settles nothing, and the seeds that tests name keep their schedules.
@@ -13,6 +14,7 @@ pub(super) fn list_control_requests(seed: u64) -> &'static [WeightedAction] {
     match seed % 16 {
         3 | 11 => &[(Schedule::cancel_batch, 4), (Schedule::change_controls, 6)],
         5 | 9 => super::queue::QUEUE_REQUESTS,
+        4 => &[(Schedule::submit_spellings, 4)],
         13 => &[(Schedule::deliver_message, 4)],
         _ => &[],
     }
@@ -27,6 +29,21 @@ impl Schedule {
             let length = self.choose(&[None, Some(0), Some(900), Some(900), Some(MAX_MESSAGE_BYTES)]);
             let message = length.map(|length| SealedMessage(vec![byte; length]));
             self.submit_item(self.cluster.sign_batch(Batch { message, ..batch.clone() }));
+        }
+        Ok(())
+    }
+
+    /// Lets spellings of one id race, with one history check. All but one are stale for good, so none is repeated.
+    fn submit_spellings(&mut self) -> Result<(), Violation> {
+        let (debtor, number) = (self.choose_voter(), 1_000_000 + self.cluster.clients.get_operation_count());
+        let ledger_size = self.cluster.checker.get_entries().len() as u64;
+        for batch_id in [format!("00{number}"), number.to_string(), format!("{number}.0")] {
+            let mut batch = self.cluster.build_batch(debtor, &batch_id, 1);
+            batch.history_check = Some(HistoryCheck { ledger_size, date: batch.date });
+            let (node, item) = (self.choose_voter(), self.cluster.sign_batch(batch));
+            self.cluster.send_request(node, Request::Submit(item), Retry::Never);
+            let delay_us = self.choose(&[0, 10_000, 100_000]);
+            self.cluster.run_for(delay_us)?;
         }
         Ok(())
     }

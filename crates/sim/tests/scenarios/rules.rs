@@ -10,9 +10,9 @@ use meridel_sim::{
     SECOND_US, Violation, get_bank,
 };
 use meridel_types::{
-    Accusation, Batch, BatchResult, DEFAULT_VALIDITY_MS, Date, EntryBody, ErrorCode, Item, MAX_AMOUNT,
-    MAX_MOTION_VALIDITY_MS, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome, RULES_VERSION,
-    StatementKind, Transfer, Uetr, WorkUnit,
+    Accusation, Batch, BatchResult, DEFAULT_VALIDITY_MS, Date, EntryBody, ErrorCode, HistoryCheck, Item,
+    MAX_AMOUNT, MAX_MOTION_VALIDITY_MS, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome,
+    RULES_VERSION, StatementKind, Transfer, Uetr, WorkUnit,
     api::{Request, Response, Verdict},
 };
 
@@ -81,6 +81,30 @@ fn the_first_leader_upgrades_the_rules_before_any_batch() -> TestResult {
     assert_eq!(commit_payment(&mut cluster, 3, "second", 1)?, Outcome::DuplicateUetr);
     cluster.settle()?;
     assert!((0..4).all(|node| cluster.get_status(node).rules_version == RULES_VERSION));
+    Ok(())
+}
+
+#[test]
+fn a_node_that_synced_from_a_snapshot_knows_the_spellings_of_ids() -> TestResult {
+    let mut config = ClusterConfig { rules_version: 4, ..build_config(4, 1) };
+    config.settings.snapshot_distance = 1;
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start()?;
+    assert_eq!(commit_payment(&mut cluster, 0, "0042", 1)?, Outcome::Settled);
+    sync_from_snapshot(&mut cluster, 3)?;
+    let (batch, ledger_size) = (cluster.build_batch(0, "42", 2), cluster.checker.get_entries().len() as u64);
+    let [stale, complete] = [ledger_size - 1, ledger_size].map(|ledger_size| {
+        let history_check = Some(HistoryCheck { ledger_size, date: batch.date });
+        cluster.sign_batch(Batch { history_check, ..batch.clone() })
+    });
+    for node in 0..4 {
+        let response = call_node(&mut cluster, node, Request::Submit(stale.clone()))?;
+        assert!(
+            matches!(&response, Response::Error(error) if error.code == ErrorCode::StaleHistoryCheck),
+            "{response:?}"
+        );
+    }
+    assert_eq!(commit_item(&mut cluster, 3, &complete)?.0, ledger_size);
     Ok(())
 }
 
