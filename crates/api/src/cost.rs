@@ -6,8 +6,9 @@ use std::{
 };
 
 use meridel_types::{
-    Error, ErrorCode, Genesis, Item, MAX_BANK_WAITING_COUNT, MemberRecord, QueuedTransfer, Receipt,
+    Batch, Error, ErrorCode, Genesis, Item, MAX_BANK_WAITING_COUNT, MemberRecord, QueuedTransfer, Receipt,
     api::{MAX_RESPONSE_BYTES, Request},
+    list_transaction_digests,
 };
 
 use crate::{budget::Meter, memory::Reservation, metrics::RequestKind};
@@ -29,6 +30,8 @@ pub(crate) const FRAME_TIME: Duration = Duration::from_micros(10);
 const NANOSECONDS_PER_BYTE: u64 = 10;
 /// A batch's share of a combined signature check.
 const BATCH_TIME: Duration = Duration::from_micros(20);
+/// The two keys of a transaction id, and a read of the duplicate table for each.
+const TRANSACTION_ID_TIME: Duration = Duration::from_micros(5);
 /// Copying a full queue.
 const QUEUE_READ_TIME: Duration = Duration::from_micros(100);
 /// Charged before the measured time, so that concurrent queries of one member start one by one.
@@ -115,14 +118,51 @@ pub(crate) fn estimate_transfer_time(byte_count: usize) -> Duration {
     Duration::from_nanos(NANOSECONDS_PER_BYTE * byte_count as u64)
 }
 
+/// Returns the number of transaction ids that the node may look up, even if it then refuses `batch`.
+fn count_checked_ids(batch: &Batch) -> u32 {
+    // A required streak either covers the history check, or the batch is refused before any lookup.
+    let is_checked =
+        batch.history_check.is_some() && batch.signer.is_none_or(|signer| !signer.requires_streak);
+    if is_checked { list_transaction_digests(batch).count() as u32 } else { 0 }
+}
+
 /// Returns the voting thread's time for `request` that the node cannot measure, because it does that
 /// work for many requests together.
 pub(crate) fn estimate_shared_time(request: &Request) -> Duration {
     match request {
         Request::Read(query) if query.include_queue => QUEUE_READ_TIME,
-        Request::Submit(Item::Batch(_)) | Request::Read(_) => BATCH_TIME,
+        Request::Read(_) => BATCH_TIME,
+        Request::Submit(Item::Batch(batch)) => BATCH_TIME + TRANSACTION_ID_TIME * count_checked_ids(batch),
         Request::Submit(_) => SIGNATURE_CHECK_TIME,
         _ if RequestKind::from(request).is_storage_query() => STORAGE_QUERY_TIME,
         _ => Duration::ZERO,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridel_types::{
+        BatchSigner, HistoryCheck, TransactionDigest, TransactionIds, testing::TestConsortium,
+    };
+
+    use super::*;
+
+    #[test]
+    fn transaction_ids_are_charged_if_the_node_may_look_them_up() {
+        let consortium = TestConsortium::new(4, 1);
+        for (has_check, requires_streak, expected_ms) in
+            [(true, false, 50), (true, true, 0), (false, false, 0)]
+        {
+            let batch = consortium.build_batch(0, "a", &[(1, 1); 10_000]);
+            let digests = vec![Some(TransactionDigest([1; 16])); 10_000];
+            let batch = Batch {
+                history_check: has_check.then_some(HistoryCheck { ledger_size: 0, date: batch.date }),
+                signer: Some(BatchSigner { id: 1, requires_streak }),
+                transaction_ids: Some(TransactionIds { value_date: batch.date, digests, stated_times: None }),
+                ..batch
+            };
+            let request = Request::Submit(Item::Batch(batch.sign(&consortium.secrets[0].payment_key)));
+            assert_eq!(estimate_shared_time(&request).as_millis(), expected_ms);
+        }
     }
 }

@@ -18,6 +18,11 @@ pub trait BatchIndex {
 
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, Self::Error>;
 
+    /// Like [`Self::find_batch_record`] for each of `keys`. A table on disk reads them together.
+    fn find_batch_records(&self, keys: &[BatchKey]) -> Result<Vec<Option<BatchRecord>>, Self::Error> {
+        keys.iter().map(|key| self.find_batch_record(key)).collect()
+    }
+
     /// Returns for each of `uetrs` whether `debtor` has settled it within the window that ends at `time_ms`.
     fn find_settled_uetrs(
         &self,
@@ -91,6 +96,13 @@ pub struct BatchRecords {
 impl BatchRecords {
     pub fn get(&self, key: &BatchKey) -> Option<&BatchRecord> {
         self.batches.get(key)
+    }
+
+    /// Replaces each of `found`, a result of [`BatchIndex::find_batch_records`] for earlier entries, that has a record here.
+    pub fn replace_found_records(&self, keys: &[BatchKey], found: &mut [Option<BatchRecord>]) {
+        for (key, found) in std::iter::zip(keys, found) {
+            *found = self.get(key).copied().or(*found);
+        }
     }
 
     /// Adds the records of later entries.

@@ -2,6 +2,9 @@
 
 mod support;
 
+use std::{cell::RefCell, convert::Infallible};
+
+use meridel_ledger::{BatchIndex, BatchRecords, Execution};
 use meridel_types::*;
 use support::{Fixture, get_error_code};
 
@@ -110,4 +113,76 @@ fn a_check_that_lacks_another_signers_transaction_id_is_stale() {
         );
         assert!(expected || get_error_code(result) == ErrorCode::StaleHistoryCheck);
     }
+}
+
+/// Records the number of keys in each lookup.
+struct CountingIndex<'a>(&'a BatchRecords, RefCell<Vec<usize>>);
+
+impl BatchIndex for CountingIndex<'_> {
+    type Error = Infallible;
+
+    fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, Infallible> {
+        self.find_batch_records(&[*key]).map(|found| found[0])
+    }
+
+    fn find_batch_records(&self, keys: &[BatchKey]) -> Result<Vec<Option<BatchRecord>>, Infallible> {
+        self.1.borrow_mut().push(keys.len());
+        self.0.find_batch_records(keys)
+    }
+
+    fn find_settled_uetrs(
+        &self,
+        debtor: BankId,
+        uetrs: &[Uetr],
+        time_ms: u64,
+    ) -> Result<Vec<bool>, Infallible> {
+        self.0.find_settled_uetrs(debtor, uetrs, time_ms)
+    }
+
+    fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
+        self.0.screen_batches(batches)
+    }
+}
+
+#[test]
+fn transaction_ids_take_one_lookup_of_distinct_keys_after_all_other_checks() {
+    let fixture = Fixture::new(4, 1);
+    let broken_link = Some(ChainLink { is_urgent: false, number: 9, min_previous: Some(5) });
+    for (distinct_count, chain_link, expected_counts) in
+        [(1, None, &[1, 2][..]), (1_000, None, &[1, 2_000]), (1_000, broken_link, &[1])]
+    {
+        let batch = fixture.build_batch(0, "a", &[(1, 1, 0); 1_000]);
+        let digests =
+            (0..1_000_u128).map(|index| Some(TransactionDigest((index % distinct_count).to_le_bytes())));
+        let batch = Batch {
+            history_check: Some(HistoryCheck { ledger_size: 0, date: batch.date }),
+            transaction_ids: Some(TransactionIds {
+                value_date: batch.date,
+                digests: digests.collect(),
+                stated_times: None,
+            }),
+            chain_link,
+            ..batch
+        };
+        let item = Item::Batch(SignedBatch::new(batch, Signature([0; 64])));
+        let index = CountingIndex(&fixture.records, RefCell::default());
+        let Ok(verdict) = fixture.ledger.check_item(&item, fixture.time_ms, &index);
+        assert_eq!((verdict.is_ok(), &index.1.take()[..]), (chain_link.is_none(), expected_counts));
+    }
+}
+
+#[test]
+fn a_check_is_stale_if_its_own_block_has_the_transaction_id() {
+    let fixture = Fixture::new(4, 1);
+    let mut execution = Execution::new(&fixture.ledger);
+    execution.advance_time(fixture.time_ms);
+    let [Ok(first), Ok(second)] = [7, 8].map(|signer_id| {
+        let mut batch = build_signed(&fixture, 0, Some(signer_id), None);
+        batch.batch_id = format!("from-{signer_id}");
+        batch.history_check = Some(HistoryCheck { ledger_size: 0, date: batch.date });
+        let digests = vec![Some(TransactionDigest([1; 16]))];
+        batch.transaction_ids = Some(TransactionIds { value_date: batch.date, digests, stated_times: None });
+        execution.apply_item(&Item::Batch(SignedBatch::new(batch, Signature([0; 64]))), &fixture.records)
+    });
+    assert_eq!((first, get_error_code(second)), (Ok(()), ErrorCode::StaleHistoryCheck));
 }

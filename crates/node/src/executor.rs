@@ -50,6 +50,10 @@ impl TableReader for ParallelTable {
         self.table.find_batch_record(key)
     }
 
+    fn find_batch_records(&self, keys: &[BatchKey]) -> Result<Vec<Option<BatchRecord>>, StoreError> {
+        self.table.find_batch_records(keys)
+    }
+
     fn find_settled_uetrs(
         &self,
         debtor: BankId,

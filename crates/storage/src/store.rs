@@ -542,6 +542,10 @@ impl TableReader for DiskStore {
         self.table_reader.find_batch_record(key)
     }
 
+    fn find_batch_records(&self, keys: &[BatchKey]) -> Result<Vec<Option<BatchRecord>>, StoreError> {
+        self.table_reader.find_batch_records(keys)
+    }
+
     fn find_settled_uetrs(
         &self,
         debtor: BankId,

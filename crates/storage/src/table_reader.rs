@@ -59,6 +59,10 @@ impl TableReader for DiskTableReader {
         self.run_lookup(|table| table.find_record(key))
     }
 
+    fn find_batch_records(&self, keys: &[BatchKey]) -> Result<Vec<Option<BatchRecord>>, StoreError> {
+        self.run_lookup(|table| table.find_records(keys))
+    }
+
     fn find_settled_uetrs(
         &self,
         debtor: BankId,

@@ -204,6 +204,11 @@ pub trait TableReader {
     /// entry may have been deleted.
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError>;
 
+    /// Like [`Self::find_batch_record`] for each of `keys`. A table on disk reads them together.
+    fn find_batch_records(&self, keys: &[BatchKey]) -> Result<Vec<Option<BatchRecord>>, StoreError> {
+        keys.iter().map(|key| self.find_batch_record(key)).collect()
+    }
+
     /// Returns for each of `uetrs` whether an appended entry settled it for `debtor`, and its end day
     /// is still ahead at `time_ms`. `time_ms` must not precede the newest entry. The answer is exact.
     fn find_settled_uetrs(

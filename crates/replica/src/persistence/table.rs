@@ -32,6 +32,12 @@ impl<T: TableReader> BatchIndex for BranchIndex<'_, T> {
         }
     }
 
+    fn find_batch_records(&self, keys: &[BatchKey]) -> Result<Vec<Option<BatchRecord>>, StoreError> {
+        let mut found = self.table.find_batch_records(keys)?;
+        self.branch.iter().rev().for_each(|records| records.replace_found_records(keys, &mut found));
+        Ok(found)
+    }
+
     fn find_settled_uetrs(
         &self,
         debtor: BankId,

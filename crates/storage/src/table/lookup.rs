@@ -59,14 +59,55 @@ struct Probe {
 /// Passes every record of each key to `visit` with the key's index, in the order of `runs`.
 pub fn visit_records(runs: &[&IndexedRun], keys: &[Key], mut visit: impl FnMut(usize, &[u8])) -> Result<()> {
     for (start, keys) in std::iter::zip((0..).step_by(READ_KEY_COUNT), keys.chunks(READ_KEY_COUNT)) {
-        let mut probes = Vec::new();
-        apply_filters(runs, keys, |run_index, key_index| {
-            let address = runs[run_index].run.info.get_address(keys[key_index]);
-            probes.push(Probe { run_index, key_index, address })
-        });
+        let probes = list_probes(runs, keys);
         read_records(runs, keys, &probes, |key_index, record| visit(start + key_index, record))?;
     }
     Ok(())
+}
+
+/// Passes each key's record in the last of `runs` that has one to `visit`. It reads no earlier run for that key, since
+/// a bank can put its keys into every run.
+pub fn visit_newest_records(
+    runs: &[&IndexedRun],
+    keys: &[Key],
+    mut visit: impl FnMut(usize, &[u8]),
+) -> Result<()> {
+    let get_summary = |indexed: &IndexedRun| indexed.run.summary.as_ref().map(Arc::as_ptr);
+    let share_summary = |left: &&IndexedRun, right: &&IndexedRun| {
+        get_summary(left).is_some_and(|summary| get_summary(right) == Some(summary))
+    };
+    for (start, keys) in std::iter::zip((0..).step_by(READ_KEY_COUNT), keys.chunks(READ_KEY_COUNT)) {
+        let (mut keys, mut indexes) = (keys.to_vec(), Vec::from_iter(start..start + keys.len()));
+        for group in runs.chunk_by(share_summary).rev() {
+            let mut probes = list_probes(group, &keys);
+            if probes.is_empty() {
+                continue;
+            }
+            let mut are_found = vec![false; keys.len()];
+            while let Some(&Probe { run_index, .. }) = probes.last() {
+                let mut run_probes =
+                    probes.split_off(probes.partition_point(|probe| probe.run_index < run_index));
+                run_probes.retain(|probe| !are_found[probe.key_index]);
+                read_records(group, &keys, &run_probes, |key_index, record| {
+                    are_found[key_index] = true;
+                    visit(indexes[key_index], record)
+                })?;
+            }
+            let pairs = std::iter::zip(keys, indexes).zip(are_found);
+            (keys, indexes) = pairs.filter_map(|(pair, is_found)| (!is_found).then_some(pair)).unzip();
+        }
+    }
+    Ok(())
+}
+
+/// Returns them in the order of `runs`.
+fn list_probes(runs: &[&IndexedRun], keys: &[Key]) -> Vec<Probe> {
+    let mut probes = Vec::new();
+    apply_filters(runs, keys, |run_index, key_index| {
+        let address = runs[run_index].run.info.get_address(keys[key_index]);
+        probes.push(Probe { run_index, key_index, address })
+    });
+    probes
 }
 
 /// Returns the keys of each pass, with the index of the first.

@@ -17,7 +17,7 @@ use meridel_types::{
 use super::{
     BATCH_RECORD_BYTES, Memtables, UETR_RECORD_BYTES, decode_batch_record, encode_batch_record,
     encode_record, get_day,
-    lookup::{IndexedRun, apply_filters, visit_records},
+    lookup::{IndexedRun, apply_filters, visit_newest_records, visit_records},
     memtable::Memtable,
     run::{Kind, get_end_day},
 };
@@ -175,9 +175,24 @@ impl SharedTable {
         drop(view);
         if newest.is_none() {
             let runs = Vec::from_iter(select_runs(&runs, Kind::Batch));
-            visit_records(&runs, &[key], |_, record| newest = Some(decode_batch_record(record)))?;
+            visit_newest_records(&runs, &[key], |_, record| newest = Some(decode_batch_record(record)))?;
         }
         Ok(newest.filter(|record| day < record.end_day))
+    }
+
+    /// Like [`Self::find_record`] for each of `keys`.
+    pub fn find_records(&self, keys: &[BatchKey]) -> Result<Vec<Option<BatchRecord>>> {
+        let keys = Vec::from_iter(keys.iter().map(|key| self.hasher.derive_batch_key(key)));
+        let (mut found, day) = (vec![None; keys.len()], self.read_view().day);
+        let runs = self.visit_memtables(Kind::Batch, &keys, |index, record| {
+            found[index].get_or_insert_with(|| decode_batch_record(record));
+        });
+        let (indexes, keys): (Vec<usize>, Vec<Key>) =
+            keys.into_iter().enumerate().filter(|(index, _)| found[*index].is_none()).unzip();
+        visit_newest_records(&Vec::from_iter(select_runs(&runs, Kind::Batch)), &keys, |index, record| {
+            found[indexes[index]] = Some(decode_batch_record(record))
+        })?;
+        Ok(found.into_iter().map(|record| record.filter(|record| day < record.end_day)).collect())
     }
 
     /// Passes the records that the memtables have for `keys` to `visit`, and returns the runs that hold all others.

@@ -6,7 +6,7 @@ use meridel_types::{BankId, TableKeyHasher, Uetr};
 
 use super::{
     Key, UETR_RECORD_BYTES, encode_record,
-    lookup::{IndexedRun, apply_filters, load_filters, visit_records},
+    lookup::{IndexedRun, apply_filters, load_filters, visit_newest_records, visit_records},
     merge::merge_runs,
     run::{Kind, Run, RunBuilder, get_end_day},
     summary::OpenSummary,
@@ -32,6 +32,13 @@ fn find_end_days(runs: &[IndexedRun], keys: &[Key]) -> Vec<u32> {
     let mut end_days = vec![0; keys.len()];
     visit_records(&Vec::from_iter(runs), keys, |index, record| end_days[index] = get_end_day(record))
         .unwrap();
+    // A visit follows each read that finds a record, so one visit for each key shows that no older run was read.
+    let mut newest_days = vec![0; keys.len()];
+    visit_newest_records(&Vec::from_iter(runs), keys, |index, record| {
+        assert_eq!(std::mem::replace(&mut newest_days[index], get_end_day(record)), 0)
+    })
+    .unwrap();
+    assert!(newest_days == end_days, "the newest records are not the last ones");
     end_days
 }
 

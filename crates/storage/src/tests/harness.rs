@@ -417,9 +417,10 @@ impl Harness {
         let time_ms = entries.last().map_or(0, |entry| entry.entry.time_ms);
         let id_keys =
             (0..600).map(|id| BatchKey::from_batch_id(BankId::from_devnet_index(0), &id.to_string()));
-        for key in id_keys.chain(table.keys().copied()) {
+        let keys = Vec::from_iter(id_keys.chain(table.keys().copied()));
+        for (&key, found) in std::iter::zip(&keys, store.find_batch_records(&keys)?) {
             let expected = table.get(&key).copied().filter(|record| record.is_live(time_ms));
-            assert_eq!(store.find_batch_record(&key)?, expected);
+            assert_eq!((store.find_batch_record(&key)?, found), (expected, expected));
         }
         let batches = Vec::from_iter(entries.iter().filter_map(|executed| executed.entry.as_batch()));
         for (batch, is_absent) in std::iter::zip(&batches, store.screen_batches(&batches)) {
