@@ -10,6 +10,7 @@ Each file records one design decision: the problem, every option with its number
 - [Ed25519 lists or BLS multisignatures](signature-schemes.md)
 - [Versions of the ledger's rules](rule-versions.md)
 - [Version 5 of the rules](rules-version-5.md)
+- [The work of one block at the ledger's limits](work-of-one-block.md)
 - [Recovering from a ledger time that is ahead](time-reset.md)
 - [A lost disk is no answer](lost-disks.md)
 - [State sync](state-sync.md)

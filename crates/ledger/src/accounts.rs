@@ -27,7 +27,8 @@ impl Accounts {
     }
 
     fn find_account(&self, member_index: usize, currency: Currency) -> Option<Account> {
-        find_indexed_account(&self.0[member_index], currency).map(|(_, account)| account)
+        let accounts = &self.0[member_index].accounts;
+        accounts.binary_search_by_key(&currency, |account| account.currency).ok().map(|index| accounts[index])
     }
 
     pub fn set_queue_hash(&mut self, member_index: usize, queue_hash: Option<Hash>) {

@@ -22,7 +22,8 @@ fn require(condition: bool, rejection: MotionRejection) -> Result<(), MotionReje
 pub(crate) struct MotionExecutor<'a> {
     pub genesis: &'a Genesis,
     pub governance: &'a mut Governance,
-    pub policy: &'a mut Policy,
+    /// Shared, since most motions leave it unchanged, and it can have an allowance for each member.
+    pub policy: &'a mut Arc<Policy>,
     pub accounts: &'a mut Accounts,
     pub position: u64,
     pub epoch: u64,
@@ -82,10 +83,10 @@ impl MotionExecutor<'_> {
             }
             &MotionAction::ChangeAllowance { bank: Some(bank), daily_bytes } => {
                 self.find_member(bank)?;
-                self.policy.daily_bytes.insert(bank, daily_bytes);
+                Arc::make_mut(self.policy).daily_bytes.insert(bank, daily_bytes);
             }
             &MotionAction::ChangeAllowance { bank: None, daily_bytes } => {
-                self.policy.default_daily_bytes = daily_bytes;
+                Arc::make_mut(self.policy).default_daily_bytes = daily_bytes;
             }
             &MotionAction::ResetTime { from_ms, to_ms } => self.reset_time(from_ms, to_ms)?,
             &MotionAction::Freeze { bank } => self.edit_controls(bank)?.freeze_position = Some(self.position),
@@ -169,7 +170,7 @@ impl MotionExecutor<'_> {
         self.assign_voting_key(index, voting_key)?;
         // An observer's key has never voted, so no proof under it may count after an admission.
         if !self.is_observer(index) {
-            self.policy
+            Arc::make_mut(self.policy)
                 .retired_keys
                 .entry(bank)
                 .or_default()
@@ -249,7 +250,7 @@ impl MotionExecutor<'_> {
         self.assign_voting_key(index, voting_key)?;
         self.governance.withdraw_refusal(bank);
         // Otherwise the proof that excluded the bank would count again.
-        self.policy.retired_keys.remove(&bank);
+        Arc::make_mut(self.policy).retired_keys.remove(&bank);
         Ok(())
     }
 
@@ -268,7 +269,8 @@ impl MotionExecutor<'_> {
             return self.assign_voting_key(index, replacement);
         }
         self.find_member(bank)?;
-        let keys = self.policy.retired_keys.get_mut(&bank).ok_or(MotionRejection::NoSuchKey)?;
+        let keys =
+            Arc::make_mut(self.policy).retired_keys.get_mut(&bank).ok_or(MotionRejection::NoSuchKey)?;
         keys.remove(keys.iter().position(|retired| retired.key == *key).ok_or(MotionRejection::NoSuchKey)?);
         Ok(())
     }
@@ -279,7 +281,7 @@ impl MotionExecutor<'_> {
         let is_new = self.policy.next_time_ms.is_none()
             && self.policy.time_resets.iter().all(|reset| reset.from_ms != from_ms);
         require(is_new && self.time_ms == from_ms, MotionRejection::TimeMismatch)?;
-        self.policy.next_time_ms = Some(to_ms);
+        Arc::make_mut(self.policy).next_time_ms = Some(to_ms);
         self.governance.is_closing = true;
         Ok(())
     }
@@ -309,7 +311,7 @@ mod tests {
         let executor = MotionExecutor {
             genesis: &genesis,
             governance: &mut governance,
-            policy: &mut Policy::default(),
+            policy: &mut Arc::default(),
             accounts: &mut Accounts::default(),
             position: 0,
             epoch: 0,

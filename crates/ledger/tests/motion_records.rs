@@ -126,3 +126,18 @@ fn one_motion_deletes_many_expired_records_by_expiry_and_then_by_digest() {
     assert!(deleted.iter().all(|motion| fixture.ledger.find_motion_position(motion).is_none()));
     assert!(kept.iter().all(|motion| fixture.ledger.find_motion_position(motion).is_some()));
 }
+
+#[test]
+fn a_motion_hashes_no_allowance_that_it_does_not_change() {
+    let count_hashed_bytes = |allowance_count| {
+        let mut fixture = Fixture::new(4, 1);
+        for bank in (0..allowance_count).map(get_bank) {
+            fixture.apply_motion(MotionAction::ChangeAllowance { bank: Some(bank), daily_bytes: 1 }).unwrap();
+        }
+        let earlier_bytes = WorkUnit::HashedByte.get_count();
+        execute_fundings(&mut fixture, std::iter::repeat_n(TEST_TIME_MS, 8));
+        WorkUnit::HashedByte.get_count() - earlier_bytes
+    };
+    // Both histories complete the same number of nodes of their trees.
+    assert_eq!(count_hashed_bytes(4), count_hashed_bytes(1));
+}

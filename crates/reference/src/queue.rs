@@ -91,15 +91,27 @@ impl Reference {
             }
     }
 
+    /// Returns true if `debtor` has used its reserve, and what the ledger has left is that of other members.
+    fn is_remaining_capacity_reserved(&self, debtor: BankId) -> bool {
+        let (queue, member_count) = (&self.state.queue, self.members.len());
+        let reserve = (8_192 / member_count).clamp(1, 16);
+        let excess_counts = queue.transfers.values().map(|transfers| transfers.len().saturating_sub(reserve));
+        self.get_rule_set().reserves_queue_capacity
+            && queue.get_transfers(debtor).len() >= reserve
+            && member_count * reserve + excess_counts.sum::<usize>() >= MAX_LEDGER_COUNT
+    }
+
     pub(crate) fn queue_transfer(
         &mut self,
         batch: &SignedBatch,
         index: usize,
         findings: &mut Findings,
     ) -> Outcome {
+        let is_reserved = self.is_remaining_capacity_reserved(batch.debtor);
         let (queue, debtor, transfer) = (&mut self.state.queue, batch.debtor, &batch.transfers[index]);
         if queue.get_transfers(debtor).len() == MAX_BANK_COUNT
             || queue.count_transfers() == MAX_LEDGER_COUNT
+            || is_reserved
             || transfer.amount > MAX_AMOUNT
         {
             findings.events.push(Event::QueueFull);

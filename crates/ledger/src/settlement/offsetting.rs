@@ -23,11 +23,23 @@ impl<'a> AccountQueue<'a> {
     }
 }
 
-/// Shortens `queues` to the prefixes that settle, and returns the change of each member's balance.
-pub(super) fn offset_queues(queues: &mut [AccountQueue], member_count: usize) -> Vec<i64> {
-    let mut changes = vec![0; member_count];
-    // Holds a queue's index while that queue is not in `unchecked`.
-    let mut checked_queues = vec![None; member_count];
+/// By member index. All currencies of a resolution share them, so that none costs time for every member.
+pub(super) struct Buffers {
+    changes: Vec<i64>,
+    /// Holds a queue's index while that queue is not in `unchecked`.
+    checked_queues: Vec<Option<usize>>,
+}
+
+impl Buffers {
+    pub fn new(member_count: usize) -> Self {
+        Self { changes: vec![0; member_count], checked_queues: vec![None; member_count] }
+    }
+}
+
+/// Shortens `queues` to the prefixes that settle, and returns the index of each member whose balance changes, with
+/// that change. It leaves `buffers` as it has found them.
+pub(super) fn offset_queues(queues: &mut [AccountQueue], buffers: &mut Buffers) -> Vec<(usize, i64)> {
+    let Buffers { changes, checked_queues } = buffers;
     for queue in &*queues {
         for waiting in queue.transfers {
             changes[waiting.get_creditor()] += waiting.amount;
@@ -49,5 +61,12 @@ pub(super) fn offset_queues(queues: &mut [AccountQueue], member_count: usize) ->
         changes[queue.debtor] = change;
         checked_queues[queue.debtor] = Some(queue_index);
     }
-    changes
+    queues.iter().for_each(|queue| checked_queues[queue.debtor] = None);
+    let members = queues
+        .iter()
+        .flat_map(|queue| queue.transfers.iter().map(Waiting::get_creditor).chain([queue.debtor]));
+    members
+        .map(|member| (member, std::mem::take(&mut changes[member])))
+        .filter(|(_, change)| *change != 0)
+        .collect()
 }

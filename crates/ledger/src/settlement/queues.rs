@@ -16,6 +16,8 @@ use super::{
 };
 use crate::{accounts::Accounts, state::Registry};
 
+const MAX_RESERVED_COUNT: usize = 16;
+
 /// What the next resolution can skip. It is no part of the certified state, and changes no result.
 #[derive(Clone, Debug, Default)]
 pub(super) enum Activity {
@@ -34,6 +36,8 @@ pub(crate) struct Queues {
     /// No list is empty.
     by_debtor: BTreeMap<usize, Arc<BankQueue>>,
     count: usize,
+    /// By index: the number of lists that have a transfer at that index.
+    occupied_counts: [usize; MAX_RESERVED_COUNT],
     /// The debtors whose `queue_hash` is outdated. There are none outside an `Execution`.
     unhashed_debtors: BTreeSet<usize>,
     pub(super) activity: Activity,
@@ -99,19 +103,29 @@ impl Queues {
             })
     }
 
-    /// Queues a transfer of the `batch` at `batch_position`, if there is room.
+    /// Returns true if `debtor` can add a transfer, beside the unused reserves of `reserving_count` members.
+    fn has_capacity(&self, debtor: usize, reserving_count: usize) -> bool {
+        let length = self.get_waiting(debtor).len();
+        let reserve = (MAX_WAITING_COUNT / 2)
+            .checked_div(reserving_count)
+            .map_or(0, |share| share.clamp(1, MAX_RESERVED_COUNT));
+        let unused_count = reserve * reserving_count - self.occupied_counts[..reserve].iter().sum::<usize>();
+        length < MAX_BANK_WAITING_COUNT
+            && self.count + if length < reserve { 0 } else { unused_count } < MAX_WAITING_COUNT
+    }
+
+    /// Queues a transfer of the `batch` at `batch_position`, if there is room. `reserving_count` is the number of
+    /// members, or 0 under rules without reserves.
     pub fn admit_transfer(
         &mut self,
         batch: &Batch,
         batch_position: u64,
         transfer_index: usize,
         [debtor, creditor]: [usize; 2],
+        reserving_count: usize,
     ) -> Outcome {
         let transfer = &batch.transfers[transfer_index];
-        if self.get_waiting(debtor).len() >= MAX_BANK_WAITING_COUNT
-            || self.count >= MAX_WAITING_COUNT
-            || transfer.amount > MAX_WAITING_AMOUNT
-        {
+        if !self.has_capacity(debtor, reserving_count) || transfer.amount > MAX_WAITING_AMOUNT {
             return Outcome::QueueFull;
         }
         let queued = QueuedTransfer {
@@ -133,6 +147,8 @@ impl Queues {
     }
 
     pub(super) fn insert_transfer(&mut self, debtor: usize, waiting: Waiting) {
+        let length = self.get_waiting(debtor).len();
+        self.occupied_counts.iter_mut().skip(length).take(1).for_each(|count| *count += 1);
         self.edit_queue(debtor).insert_transfer(waiting);
         self.count += 1;
     }
@@ -183,7 +199,9 @@ impl Queues {
             endings.sort_unstable_by_key(|(index, _)| *index);
             self.edit_queue(debtor).end_transfers(&endings, ended);
             self.count -= endings.len();
-            if self.get_waiting(debtor).is_empty() {
+            let length = self.get_waiting(debtor).len();
+            self.occupied_counts.iter_mut().skip(length).take(endings.len()).for_each(|count| *count -= 1);
+            if length == 0 {
                 self.by_debtor.remove(&debtor);
             }
         }

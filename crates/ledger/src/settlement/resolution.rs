@@ -6,7 +6,7 @@ use meridel_types::{Currency, Outcome, QueuedTransfer};
 
 use super::{
     Queues,
-    offsetting::{AccountQueue, offset_queues},
+    offsetting::{AccountQueue, Buffers, offset_queues},
     pairing::list_pairs,
     queues::{Activity, Endings},
     wake_conditions::WakeConditions,
@@ -116,10 +116,10 @@ impl Queues {
                 starts.push(start);
             }
         }
+        let mut buffers = Buffers::new(accounts.get_members().get_length());
         for (currency, (mut queues, starts)) in by_currency {
-            let changes = offset_queues(&mut queues, accounts.get_members().get_length());
-            let changes = changes.into_iter().enumerate().filter(|(_, change)| *change != 0);
-            if !changes.clone().all(|(member, change)| accounts.can_change_balance(member, currency, change))
+            let changes = offset_queues(&mut queues, &mut buffers);
+            if !changes.iter().all(|&(member, change)| accounts.can_change_balance(member, currency, change))
             {
                 conditions.record_overflow();
                 continue;

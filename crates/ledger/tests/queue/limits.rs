@@ -10,7 +10,7 @@ use crate::world::{World, build_endings, get_dollar};
 
 #[test]
 fn a_full_queue_refuses_only_transfers_that_would_wait() {
-    let mut world = World::new(&[1; 34]);
+    let mut world = World::with_rules(&[1; 34], 4);
     let outcomes =
         world.queue_payments(0, "large", &[(1, MAX_WAITING_AMOUNT + 1, 0), (1, MAX_WAITING_AMOUNT, 0)]);
     assert_eq!(outcomes, [QueueFull, Queued]);
@@ -20,6 +20,24 @@ fn a_full_queue_refuses_only_transfers_that_would_wait() {
     world.commit_batches(Vec::from_iter((1..32).map(build_full)));
     assert_eq!(world.fixture.ledger.list_waiting_counts().values().sum::<usize>(), MAX_WAITING_COUNT);
     assert_eq!(world.queue_payments(32, "last", &[(0, 1, 0), (0, 1, 0)]), [Settled, QueueFull]);
+}
+
+#[test]
+fn members_that_fill_the_queue_leave_each_other_member_its_reserve() {
+    let mut world = World::new(&[0; 40]);
+    let count_waiting = |world: &World| world.fixture.ledger.list_waiting_counts().values().sum::<usize>();
+    world.queue_payments(38, "few", &[(39, 2, 0); 5]);
+    let build_full = |debtor| world.build_queueing(debtor, "many", &[(39, 2, 0); MAX_BANK_WAITING_COUNT]);
+    world.commit_batches(Vec::from_iter((0..32).map(build_full)));
+    assert_eq!(count_waiting(&world), MAX_WAITING_COUNT - 8 * 16 + 5);
+    // The capacity that member 38 frees is its own reserve.
+    assert_eq!(world.fund_account(38, get_euro(), 10).len(), 5);
+    assert_eq!(world.queue_payments(31, "more", &[(39, 2, 0)]), [QueueFull]);
+    world.fixture.restore_from_snapshot();
+    for debtor in 32..39 {
+        assert_eq!(world.queue_payments(debtor, "reserve", &[(39, 2, 0); 17])[15..], [Queued, QueueFull]);
+    }
+    assert_eq!(count_waiting(&world), MAX_WAITING_COUNT - 16);
 }
 
 #[test]
