@@ -1,0 +1,31 @@
+# The promise check joins the project
+
+The check of [clients' records](independent-check.md) was one script of 4,400 lines outside the repository. Its extensions were lost twice, and nothing told a developer that a change had outdated it.
+It is now `promise-check/`, and [docs/promise-check.md](../docs/promise-check.md) describes it.
+
+## No rule became weaker
+
+The script's 131 planted violations are the tests `test_planted_violations.py` (72) and `test_examples.py` (59). The first 72 were planted in a prefix of each real record, and counted if they added a message.
+They are now planted in a record that is built by hand and has no violation, so their result does not depend on a run.
+
+Before version 5 was added, the script and the package judged the same 192 records: one from real processes of 0.5.0 with 12,466 entries, its prefix, and both forms of each planted violation. They gave the same number of messages for every rule in all of them.
+
+## Independence
+
+The script took certificate verification and the binary form of motions from the Python client. The package has its own, written from formats.md and tested with the vectors, and a test forbids other imports.
+
+## The short run
+
+| Option | Why not, or cost |
+|---|---|
+| The long run for 20 s | Its limits of progress are in wall time, and the schedule of its 50 threads differs in each run. |
+| The same without those limits | A rare fault, or a rare mistake of a rule, would still fail CI at random. |
+| **A fixed sequence of steps in one thread, with timeouts ten times as long** | About 20 s. It shows that the check and the product still agree, and finds few races. |
+
+## Schedules
+
+A model tester's schedules for a gap in the history, a rolling loss of disks and a throttled node came along. One that slowed the executor's thread did not, because it finds that thread by an internal name.
+
+## Release 0.6.0
+
+`id_spelling`, `withdrawn_copy` and `false_withdrawal` are new, and so is the upgrade under load. All follow the documents alone, and `test_release_0_6_0.py` plants 17 violations of them.

@@ -1,0 +1,1 @@
+"""A black-box check of docs/guarantees.md on real processes. See docs/promise-check.md."""

@@ -1,0 +1,1 @@
+"""The encodings, implemented from the documents."""

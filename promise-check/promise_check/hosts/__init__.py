@@ -1,0 +1,1 @@
+"""The processes, disks and links of a cluster."""

@@ -1,0 +1,118 @@
+"""Examples for version 5 of the ledger's rules, and for the copies of a withdrawn payment."""
+
+import pytest
+from correct_record import DATE, DAY, GENESIS, TIME_MS
+from histories import (
+    PAYER,
+    build_batch,
+    build_fields,
+    build_read,
+    build_report,
+    build_scenario,
+    list_violated_rules,
+)
+
+from promise_check.specification import DAY_MS
+
+OLD_GENESIS = {**GENESIS, "version": 4}
+UPGRADE_MOTION = {
+    "version": 1,
+    "nonce": "00" * 16,
+    "expires_at_ms": 0,
+    "note": "",
+    "action": {"upgrade_rules": {"version": 5}},
+}
+UPGRADE = {"motion": {"motion": {"motion": UPGRADE_MOTION, "approvals": []}, "decision": {"applied": {}}}}
+PAID = build_batch("a", "settled")
+
+
+def build_checked_batch(batch_id, ledger_size):
+    return build_batch(batch_id, "settled", history_check={"ledger_size": ledger_size, "date": DATE})
+
+
+def build_spellings(first_id="042", ledger_size=0, first_time_ms=TIME_MS):
+    fields = build_fields(build_batch(first_id, "settled"), build_checked_batch("42", ledger_size))
+    fields["history"][0]["time_ms"] = first_time_ms
+    return fields
+
+
+def build_upgrade(body=PAID, epoch=1, **fields):
+    """Returns a batch under version 4, the upgrade entry, and `body` in `epoch`."""
+    fields = build_fields(
+        build_batch("old", "settled"), UPGRADE, body, **{"genesis": OLD_GENESIS, "upgrade": (4, 5), **fields}
+    )
+    fields["history"][2]["epoch"] = epoch
+    return fields
+
+
+def build_old_send_time(send_time):
+    fields = build_upgrade()
+    return {**fields, "first_send_times": {fields["batch_descriptions"][0][0]: send_time}}
+
+
+def build_copies(paid_id=None, copy_time=10, deleted_id="a", withdrawn_id="a", **fields):
+    """Returns fields in which `a` is accepted at time 1, its copy `b` at `copy_time`, and `deleted_id` is
+    withdrawn at 20.
+    """
+    bodies = {batch_id: build_batch(batch_id, "settled") for batch_id in "ab"}
+    fields = build_scenario(
+        *[bodies[paid_id]] if paid_id else [], sent_bodies=list(bodies.values()), **fields
+    )
+    messages = dict(zip("ab", fields["scenario_messages"][PAYER, "S1"], strict=True))
+    messages["b"]["start"] = copy_time
+    pending, withdrawn = build_report("pending"), build_report("rejected", reason="withdrawn")
+    fields["scenario_requests"] = [
+        {
+            "message": messages[batch_id],
+            "method": method,
+            "start": start,
+            "end": start + 1,
+            "status": status,
+            **report,
+        }
+        for batch_id, method, start, status, report in [
+            ("a", "POST", 0, 202, pending),
+            ("b", "POST", copy_time, 202, pending),
+            (deleted_id, "DELETE", 20, 200, withdrawn),
+            (withdrawn_id, "GET", 40, 200, withdrawn),
+        ]
+    ]
+    return fields
+
+
+# Each example is (rule, correct fields, fields with a planted violation).
+EXAMPLES = [
+    ("id_spelling", build_spellings(ledger_size=1), build_spellings()),
+    ("id_spelling", build_spellings("420"), build_spellings('="42"')),
+    (
+        "id_spelling",
+        build_spellings(first_time_ms=DAY * DAY_MS - 1),
+        build_spellings(first_time_ms=DAY * DAY_MS),
+    ),
+    ("id_spelling", {**build_spellings(), "genesis": OLD_GENESIS}, build_spellings()),
+    ("id_spelling", build_upgrade(build_checked_batch("42", 1)), build_upgrade(build_checked_batch("42", 0))),
+    ("id_spelling", build_upgrade(build_checked_batch("a", 0)), build_upgrade(build_checked_batch("0", 0))),
+    ("membership", build_upgrade(), build_upgrade(epoch=0)),
+    ("rules_version", build_upgrade(), build_upgrade(upgrade=None)),
+    ("rules_version", build_upgrade(answers=build_read(1)), build_upgrade(answers=build_read(2))),
+    ("rules_version", build_old_send_time(4), build_old_send_time(6)),
+    ("withdrawn_copy", build_copies(), build_copies("b")),
+    ("withdrawn_copy", build_copies("b", copy_time=30), build_copies("b")),
+    ("withdrawn_copy", build_copies("a", deleted_id="b", withdrawn_id="b"), build_copies("b")),
+    (
+        "withdrawn_copy",
+        build_copies("b", restore_times={PAYER: [15]}),
+        build_copies("b", restore_times={PAYER: [-1]}),
+    ),
+    ("withdrawn_copy", build_copies("b", upgrade=(4, 30)), build_copies("b", upgrade=(4, 15))),
+    ("false_withdrawal", build_copies(withdrawn_id="b"), build_copies(withdrawn_id="b", copy_time=30)),
+    ("false_withdrawal", build_copies(), build_copies(deleted_id="b")),
+]
+
+
+@pytest.mark.parametrize(
+    ("rule", "correct_fields", "planted_fields"), EXAMPLES, ids=[example[0] for example in EXAMPLES]
+)
+def test_only_planted_form_violates_rule(rule, correct_fields, planted_fields):
+    assert rule not in list_violated_rules(correct_fields)
+    assert rule in list_violated_rules(planted_fields)
