@@ -48,6 +48,13 @@ pub fn defer_stop_signals() {
     }
 }
 
+/// A write past the file size limit then fails with `EFBIG`, and is handled like one to a full disk.
+#[allow(unsafe_code)]
+pub fn ignore_file_size_signal() {
+    // SAFETY: `SIG_IGN` runs no code.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+}
+
 #[allow(unsafe_code)]
 fn get_handler(signal: c_int) -> libc::sighandler_t {
     // SAFETY: zero bytes are a valid `sigaction`, and a call without a new action only fills it in.

@@ -26,6 +26,7 @@ use crate::{
     connect::{ClientArguments, refresh_members},
     describe::{format_name, format_time, summarize_entry},
     doctor::{collect_node_statuses, find_agreeing_clocks},
+    failure::SubmitFailure,
     files::{create_json, read_json},
     key_history::{UsedKeys, list_action_keys},
     keys::AddressArguments,
@@ -77,7 +78,7 @@ pub struct SubmitArguments {
     approvals: Vec<PathBuf>,
     /// Run the checks, and submit nothing
     #[arg(long)]
-    dry_run: bool,
+    pub dry_run: bool,
     /// Go on although fewer than a quorum of the other voters report that they can vote
     #[arg(long)]
     force: bool,
@@ -96,8 +97,12 @@ fn find_bank(actions: &[&MotionAction]) -> Result<BankId> {
         [
             MotionAction::ReplaceVotingKey { bank, .. },
             MotionAction::ReplaceKey { bank: transport_bank, role: KeyRole::Transport, .. },
-            MotionAction::ChangeAddresses { bank: address_bank, .. },
-        ] if bank == transport_bank && bank == address_bank => Ok(*bank),
+            MotionAction::ChangeAddresses { bank: address_bank, addresses },
+        ] if bank == transport_bank && bank == address_bank => {
+            // The ledger would reject the third motion of a voter, after the first two have taken its vote.
+            ensure!(addresses.has_node(), "a failover needs the standby's --host, not --no-node");
+            Ok(*bank)
+        }
         _ => bail!("a failover needs a voting key, a transport key and addresses, all of one bank"),
     }
 }
@@ -368,7 +373,13 @@ async fn submit_failover(arguments: SubmitArguments, output: &Output) -> Result<
         break;
     }
     // The motions of an earlier failover return their old receipts, and change nothing.
-    let members = client.read_state(None, true).await?.members;
+    let read = client.read_state(None, true).await.map_err(|error| {
+        SubmitFailure::Unknown(format!(
+            "the motions have executed, but it is unknown whether they are in force now: {error}\n\
+             Submit the same files again."
+        ))
+    });
+    let members = read?.members;
     let is_current = |member| motions.iter().all(|signed| is_in_force(&signed.motion.action, member));
     ensure!(
         members.iter().any(|record| record.member.bank == bank && is_current(&record.member)),

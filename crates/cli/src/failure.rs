@@ -7,9 +7,9 @@ use serde_json::{Value, json};
 use crate::output::{Output, print_note};
 
 pub const EXIT_CODE_HELP: &str = "Exit codes: 0 success, 1 failure, 2 invalid arguments, 3 conflict, \
-    4 expired batch, 5 unknown result (submit the same file again).";
+    4 expired batch, 5 unknown or unwritten result (run the same command again).";
 
-/// A submission that did not take effect, or not provably.
+/// A submission that did not take effect, or whose caller lacks the proof that it did.
 #[derive(Debug, thiserror::Error)]
 pub enum SubmitFailure {
     #[error("conflict: {0}")]
@@ -18,6 +18,8 @@ pub enum SubmitFailure {
     Expired(String),
     #[error("the result is unknown: {0}")]
     Unknown(String),
+    #[error("the command has succeeded, but an output is missing; a repetition has no second effect")]
+    MissingOutput,
 }
 
 /// Holds the batch id.
@@ -55,6 +57,7 @@ pub fn report_failure(error: &anyhow::Error, output: &Output) -> u8 {
         Some(SubmitFailure::Conflict(_)) => (3, json!("conflict")),
         Some(SubmitFailure::Expired(_)) => (4, json!("expired")),
         Some(SubmitFailure::Unknown(_)) => (5, json!("unknown")),
+        Some(SubmitFailure::MissingOutput) => (5, json!("missing_output")),
         None => (1, find_error_code(error)),
     };
     let message = format!("{error:#}");

@@ -149,13 +149,32 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+impl Command {
+    /// Returns true if the command sends a request that changes the ledger or a node.
+    fn changes_ledger(&self) -> bool {
+        match self {
+            Self::Submit(arguments) => !arguments.dry_run,
+            Self::Failover(failover::FailoverCommand::Submit(arguments)) => !arguments.dry_run,
+            Self::Queue(queue::QueueCommand::Cancel { .. })
+            | Self::Motion(motion::MotionCommand::Submit(_))
+            | Self::Proof(proof::ProofCommand::Submit { .. })
+            | Self::Freeze(_)
+            | Self::Unfreeze(_)
+            | Self::Recovery(recovery::RecoveryCommand::Apply(_))
+            | Self::Flag(flag::FlagCommand::Raise(_)) => true,
+            _ => false,
+        }
+    }
+}
+
 fn main() -> ExitCode {
+    exit::ignore_file_size_signal();
     let matches = Arguments::command().get_matches();
     let Arguments { json, command } =
         Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    let output = Output::new(json);
+    let output = Output::new(json, command.changes_ledger());
     meridel_keystore::set_first_token_write_hook(exit::defer_stop_signals);
-    exit::finish_process(match run_as_owner(command, &matches, &output) {
+    exit::finish_process(match output.finish_command(run_as_owner(command, &matches, &output)) {
         Ok(()) => 0,
         Err(error) => failure::report_failure(&error, &output),
     })
@@ -178,7 +197,9 @@ fn run_command(command: Command, output: &Output) -> Result<()> {
         _ => {}
     }
     let warnings = tracing_subscriber::filter::LevelFilter::WARN;
-    tracing_subscriber::fmt().with_max_level(warnings).with_writer(std::io::stderr).without_time().init();
+    let subscriber = tracing_subscriber::fmt().with_max_level(warnings).with_writer(std::io::stderr);
+    // The report of a failed write would go to stderr too, and panic there.
+    subscriber.without_time().log_internal_errors(false).init();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let result = runtime.block_on(run_tool(command, output));
     // A name lookup for an unreachable node must not delay the exit.
@@ -234,4 +255,12 @@ async fn run_tool(command: Command, output: &Output) -> Result<()> {
 #[test]
 fn argument_definitions_are_consistent() {
     Arguments::command().debug_assert();
+}
+
+#[test]
+fn proofs_and_recovery_orders_change_the_ledger() {
+    let changes_ledger = |text: &str| Arguments::parse_from(text.split(' ')).command.changes_ledger();
+    assert!(changes_ledger("meridel proof submit --config client.toml proof.json"));
+    assert!(changes_ledger("meridel recovery apply --config client.toml order.json approval"));
+    assert!(!changes_ledger("meridel recovery propose --config client.toml --output order.json"));
 }

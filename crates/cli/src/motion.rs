@@ -486,7 +486,7 @@ pub async fn report_decision(
     output.print_result(&ReceiptSummary::new(&receipt), || {
         summarize_entry(client.get_genesis(), receipt.position, &receipt.entry)
     })?;
-    write_receipt(client, receipt_file, &receipt, false).await?;
+    write_receipt(client, receipt_file, &receipt, false, output).await?;
     refresh_members(client).await;
     let (EntryBody::Motion { decision, .. } | EntryBody::Proof { decision, .. }) = &receipt.entry.body else {
         return Ok(());

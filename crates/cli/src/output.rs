@@ -1,7 +1,7 @@
 //! Everything that reaches the terminal. Text from files, banks and nodes cannot control it.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     fmt::Write as _,
     io::{self, Write as _},
 };
@@ -9,6 +9,8 @@ use std::{
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
+
+use crate::failure::SubmitFailure;
 
 /// Returns true for control characters, and for those that reorder or break a line.
 fn is_terminal_control(character: char) -> bool {
@@ -51,14 +53,25 @@ pub fn create_progress_bar(length: u64, counter_template: &str) -> ProgressBar {
         .with_style(ProgressStyle::with_template(&template).expect("the template is valid"))
 }
 
+/// The result of a command that changes the ledger, and the outputs that it could not write.
+#[derive(Default)]
+struct DeferredFailures {
+    result_text: Option<String>,
+    errors: Vec<anyhow::Error>,
+}
+
+/// Exit code 1 tells the caller of a command that changes the ledger that its request was refused. So no failed
+/// output stops such a command or replaces its error: [`Self::finish_command`] reports it at the end.
 pub struct Output {
     is_json: bool,
     has_result: Cell<bool>,
+    deferred: RefCell<Option<DeferredFailures>>,
 }
 
 impl Output {
-    pub fn new(is_json: bool) -> Self {
-        Self { is_json, has_result: Cell::new(false) }
+    pub fn new(is_json: bool, changes_ledger: bool) -> Self {
+        let deferred = RefCell::new(changes_ledger.then(DeferredFailures::default));
+        Self { is_json, has_result: Cell::new(false), deferred }
     }
 
     pub fn is_json(&self) -> bool {
@@ -69,19 +82,40 @@ impl Output {
         self.has_result.get()
     }
 
+    /// Takes the result of writing an output. Returns its error only if the command does not change the ledger.
+    pub fn check_write(&self, result: Result<()>) -> Result<()> {
+        let Some(deferred) = &mut *self.deferred.borrow_mut() else { return result };
+        deferred.errors.extend(result.err());
+        Ok(())
+    }
+
     /// Prints the command's one result. `format_text` must quote others' text with `{:?}`.
     pub fn print_result(&self, value: &impl Serialize, format_text: impl FnOnce() -> String) -> Result<()> {
         self.has_result.set(true);
-        print_line(&if self.is_json { serde_json::to_string_pretty(value)? } else { format_text() })
+        let text = std::cell::LazyCell::new(format_text);
+        if let Some(deferred) = &mut *self.deferred.borrow_mut() {
+            deferred.result_text = Some(text.clone());
+        }
+        let print_json = || print_line(&serde_json::to_string_pretty(value)?);
+        self.check_write(if self.is_json { print_json() } else { print_line(&text) })
     }
 
     /// Prints a step of a long command: to stdout, unless that is reserved for JSON.
     pub fn print_progress(&self, text: &str) -> Result<()> {
         if !self.is_json {
-            return print_line(text);
+            return self.check_write(print_line(text).inspect_err(|_| print_note(text)));
         }
         print_note(text);
         Ok(())
+    }
+
+    /// Reports the deferred failures with the command's result. They turn a success into exit code 5.
+    pub fn finish_command(&self, result: Result<()>) -> Result<()> {
+        let deferred = self.deferred.take().filter(|deferred| !deferred.errors.is_empty());
+        let Some(DeferredFailures { result_text, errors }) = deferred else { return result };
+        errors.iter().for_each(|error| print_note(&format!("warning: {error:#}")));
+        result_text.iter().for_each(|text| print_note(&format!("result: {text}")));
+        result.and(Err(SubmitFailure::MissingOutput.into()))
     }
 }
 

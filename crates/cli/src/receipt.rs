@@ -81,11 +81,15 @@ pub async fn write_receipt(
     file: Option<OutputFile>,
     receipt: &Receipt,
     omit_epoch_links: bool,
+    output: &Output,
 ) -> Result<()> {
     let Some(file) = file else { return Ok(()) };
-    let epoch_links =
-        client.fetch_links_before(if omit_epoch_links { 0 } else { receipt.entry.epoch }).await?;
-    file.write_json(&ReceiptFile { version: RECEIPT_VERSION, receipt: receipt.clone(), epoch_links })
+    let epoch_links = client.fetch_links_before(if omit_epoch_links { 0 } else { receipt.entry.epoch }).await;
+    output.check_write(epoch_links.context("cannot fetch the epoch links for the receipt file").and_then(
+        |epoch_links| {
+            file.write_json(&ReceiptFile { version: RECEIPT_VERSION, receipt: receipt.clone(), epoch_links })
+        },
+    ))
 }
 
 #[derive(Args)]
@@ -120,7 +124,7 @@ pub async fn fetch_receipt(arguments: ReceiptArguments, output: &Output) -> Resu
         }
     };
     let receipt = receipt.context("no receipt was found, which does not prove that there is none")?;
-    write_receipt(&client, receipt_file, &receipt, arguments.omit_epoch_links).await?;
+    write_receipt(&client, receipt_file, &receipt, arguments.omit_epoch_links, output).await?;
     refresh_members(&client).await;
     output.print_result(&ReceiptSummary::new(&receipt), || {
         describe_entry(client.get_genesis(), receipt.position, &receipt.entry)

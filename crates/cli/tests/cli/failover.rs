@@ -490,3 +490,16 @@ fn doctor_refuses_a_standby_whose_configuration_cannot_start() {
         expect_error(|config| config.api.http_listen.set_port(1), "CAP_NET_BIND_SERVICE");
     }
 }
+
+#[test]
+fn failover_to_no_node_is_refused() {
+    let workspace = Workspace::new();
+    let devnet = workspace.create_cluster(4);
+    prepare_site(&workspace, STANDBY, devnet.get_node(0), "");
+    let propose = format!(
+        "failover propose --genesis genesis.json --output-directory motions --voting-key {STANDBY}/voting.json \
+         --transport-key {STANDBY}/transport.json --no-node"
+    );
+    workspace.run_failing(&propose, "needs the standby's --host");
+    assert!(!workspace.get_path("motions").exists());
+}

@@ -21,6 +21,7 @@ mod lifecycle;
 mod members;
 mod node_operation;
 mod offline;
+mod output_failures;
 mod ownership;
 mod payment_safety;
 mod payments;
