@@ -14,7 +14,7 @@ A command without signal handlers, such as `submit` or `keys rotate`, died at on
 
 The first version waited without a limit after a signal, since its sender can repeat it. A node whose retired key was in a device that hangs then no longer stopped, which an earlier reproduction showed.
 The limit is now 25 s, below the 30 s after which the systemd units send SIGKILL anyway. A longer stall, SIGKILL and a power loss can still empty a SoftHSM token.
-No program can prevent that: the truncation is inside the module, and the supervisor kills a process that waits longer. docs/hsm.md states the limit.
+No wait can prevent that, since the truncation is inside the module. [A copy of the file](full-disk-empties-softhsm-token.md) now repairs it.
 A second signal ends the wait. Two within 100 ms count as one, since `timeout` sends two.
 
 Python killed its helper process on an interrupt, also during the login. It now only closes the pipe then.

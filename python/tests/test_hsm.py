@@ -4,6 +4,7 @@ import gc
 import multiprocessing
 import os
 import subprocess
+import sys
 from multiprocessing.connection import Connection
 from unittest.mock import Mock
 
@@ -145,3 +146,35 @@ def test_interrupt_kills_no_child_during_its_login(monkeypatch):
     with pytest.raises(KeyboardInterrupt):
         ChildSession("module", "pay", "12345678")
     process.kill.assert_not_called()
+
+
+@pytest.mark.parametrize("fault", ["before", "during", "kill"])
+def test_failed_write_at_a_login_destroys_no_token(hsm, tmp_path, fault):
+    source = f"""
+import os, pkcs11, resource
+from meridel import softhsm
+from meridel.signatures import read_payment_key
+key, create_copy = read_payment_key({str(tmp_path / "bank/keys/payment.key")!r}), softhsm._create_copy
+def limit_writes():
+    print("limited", flush=True)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+def copy_then_fail(directory):
+    create_copy(directory)
+    limit_writes()
+    if {fault == "kill"}:
+        softhsm._resolve_copy = lambda *_: os._exit(9)
+if {fault == "before"}:
+    limit_writes()
+else:
+    softhsm._create_copy = copy_then_fail
+key.sign(bytes(32))
+"""
+
+    def count_empty_tokens():
+        return sum(path.stat().st_size == 0 for path in tmp_path.glob("tokens/*/token.object"))
+
+    result = subprocess.run([sys.executable, "-c", source], capture_output=True, text=True, check=False)
+    assert (result.stdout[:7], count_empty_tokens()) == ("limited", fault == "kill"), result
+    assert fault != "before" or "File too large" in result.stderr
+    subprocess.run([sys.executable, "-c", source.partition("def ")[0] + "key.sign(bytes(32))"], check=True)
+    assert not list(tmp_path.glob("tokens/*/token.meridel-copy"))

@@ -11,6 +11,7 @@ mod keys;
 mod ownership;
 mod pkcs11;
 mod secret;
+mod softhsm;
 mod stored_key;
 mod token;
 mod token_writes;

@@ -20,7 +20,11 @@ use cryptoki::{
 use meridel_types::{Hash, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::{KeystoreError, Secret, token_writes::TokenWrite};
+use crate::{
+    KeystoreError, Secret,
+    softhsm::{TokenCopy, recover_tokens},
+    token_writes::TokenWrite,
+};
 
 /// The DER form of the object identifier 1.3.101.112.
 const ED25519_PARAMETERS: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
@@ -194,6 +198,7 @@ impl HsmToken {
         &self,
         open: fn(&Pkcs11, cryptoki::slot::Slot) -> Result<Session, Error>,
     ) -> Result<TokenSession, TokenError> {
+        recover_tokens();
         let module = Module::open(&self.module)?;
         let mut slots = module.context.get_slots_with_token()?;
         slots.retain(|slot| {
@@ -202,12 +207,17 @@ impl HsmToken {
         let [slot] = slots[..] else {
             return Err(TokenError::Other(format!("{} tokens have this label, expected 1", slots.len())));
         };
+        let token_info = module.context.get_token_info(slot)?;
         let token = TokenSession { session: open(&module.context, slot)?, module };
-        self.log_in(&token)?;
+        self.log_in(&token, token_info.serial_number())?;
         Ok(token)
     }
 
-    fn log_in(&self, TokenSession { session, module }: &TokenSession) -> Result<(), TokenError> {
+    fn log_in(
+        &self,
+        TokenSession { session, module }: &TokenSession,
+        serial_number: &str,
+    ) -> Result<(), TokenError> {
         let (pin, modification_time) = match (&self.pin_file, &self.entered_pin) {
             (Some(path), _) => (Secret::read(path)?, path.metadata().and_then(|file| file.modified()).ok()),
             (None, Some(pin)) => (pin.clone(), None),
@@ -218,6 +228,11 @@ impl HsmToken {
         let (login, mut refused_logins) = ((pin, modification_time), lock(&refused_logins));
         if !refused_logins.contains(&login) {
             let _write = TokenWrite::start()?;
+            let _copy = TokenCopy::create(serial_number).map_err(|error| {
+                TokenError::Other(format!(
+                    "a login could destroy the token, whose file cannot be copied: {error}"
+                ))
+            })?;
             match session.login(UserType::User, Some(&login.0.as_str().into())) {
                 Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => return Ok(()),
                 Err(Error::Pkcs11(RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange, _)) => {

@@ -8,14 +8,18 @@ import threading
 from multiprocessing.connection import Connection, Pipe
 from typing import Any
 
+from .softhsm import protect_token, recover_tokens
+
 
 class LocalSession:
     def __init__(self, module: str, token_label: str, pin: str) -> None:
         import pkcs11
 
+        recover_tokens()
         token = pkcs11.lib(module).get_token(token_label=token_label)
         try:
-            self.handle: Any = token.open(user_pin=pin)
+            with protect_token(token.serial.decode("latin-1")):
+                self.handle: Any = token.open(user_pin=pin)
         except pkcs11.UserAlreadyLoggedIn:
             self.handle = token.open()
 
@@ -85,5 +89,5 @@ def serve_session(descriptor: int) -> None:
             connection.send(b"")
             while True:
                 connection.send(session.sign_digest(*connection.recv()))
-        except pkcs11.PKCS11Error as error:
+        except (pkcs11.PKCS11Error, OSError) as error:
             connection.send(error)

@@ -4,14 +4,18 @@
  *   wrong    C_Sign corrupts every signature except those on the first digest, which is the probe
  *   NUMBER   C_Sign takes that many more microseconds
  *   login    C_Login blocks until the file changes
+ *   full     every write fails during C_Login, as on a disk that fills up just then
+ *   kill     the same, and the process is then killed
  *   exit     the module's exit handler crashes, as SoftHSM's can
  *   close    the same, and C_CloseSession never returns
  * Each C_Login appends one byte to FAULT_PATH.logins. */
 
 #include <dlfcn.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 enum { FUNCTION_COUNT = 68, CLOSE_INDEX = 13, LOGIN_INDEX = 18, SIGN_INDEX = 43, DEVICE_REMOVED = 0x32, DIGEST_LENGTH = 32 };
@@ -52,7 +56,13 @@ static ulong log_in(ulong session, ulong user_type, unsigned char *pin, ulong pi
     fclose(file);
     char fault[16];
     for (read_fault(fault); !strcmp(fault, "login"); read_fault(fault)) usleep(10000);
-    return ((Login)real_list->functions[LOGIN_INDEX])(session, user_type, pin, pin_length);
+    struct rlimit limit;
+    getrlimit(RLIMIT_FSIZE, &limit);
+    if (!strcmp(fault, "full") || !strcmp(fault, "kill")) setrlimit(RLIMIT_FSIZE, &(struct rlimit){0, limit.rlim_max});
+    ulong result = ((Login)real_list->functions[LOGIN_INDEX])(session, user_type, pin, pin_length);
+    if (!strcmp(fault, "kill")) raise(SIGKILL);
+    setrlimit(RLIMIT_FSIZE, &limit);
+    return result;
 }
 
 static ulong sign_digest(ulong session, unsigned char *digest, ulong length, unsigned char *signature, ulong *size) {

@@ -8,3 +8,4 @@ mod options;
 mod payments;
 mod rehearsal;
 mod stops;
+mod token_damage;
