@@ -22,7 +22,7 @@ use crate::{
     describe::describe_member,
     files::{check_version, create_json, read_json},
     key_protection::{ProtectionArguments, read_new_passphrase},
-    output::Output,
+    output::{Output, print_note},
 };
 
 const KEY_DIRECTORY_NAME: &str = "keys";
@@ -211,7 +211,10 @@ fn rotate_key(arguments: RotateArguments, output: &Output) -> Result<()> {
     let (key_file, key) = StoredKey::generate(&key_output, bank, role, scheme, &protection)?;
     key_file.write()?;
     // No motion can name a key without its public file, and its key file would block the next attempt.
-    create_json(&public_output, &PublicKeyFile { version: PUBLIC_KEY_FILE_VERSION, bank, key })
+    (meridel_keystore::inherit_key_owner(&key_output, role).map_err(Into::into))
+        .and_then(|()| {
+            create_json(&public_output, &PublicKeyFile { version: PUBLIC_KEY_FILE_VERSION, bank, key })
+        })
         .inspect_err(|_| _ = std::fs::remove_file(&key_output))?;
     let public_key = key_file.format_public_key();
     output.print_result(&json!({ "bank": bank, "role": role, "public_key": public_key }), || {
@@ -257,10 +260,15 @@ fn describe_time_zone(zone: Option<&BusinessTimeZone>) -> String {
     zone.map_or("none, so days are those of UTC; set it before the first payment".into(), ToString::to_string)
 }
 
-fn append_time_zone(config_path: &Path, zone: Option<&BusinessTimeZone>) -> Result<()> {
-    let Some(zone) = zone else { return Ok(()) };
-    let text = std::fs::read_to_string(config_path)? + &format!("business_time_zone = \"{zone}\"\n");
-    Ok(meridel_keystore::replace_public_file(config_path, text.as_bytes())?)
+fn create_client_config(
+    path: &Path,
+    bank: BankId,
+    has_node: bool,
+    zone: Option<&BusinessTimeZone>,
+) -> Result<()> {
+    let mut text = meridel_devnet::format_client_config(bank, Path::new(GENESIS_FILE_NAME), has_node)?;
+    text.extend(zone.map(|zone| format!("business_time_zone = \"{zone}\"\n")));
+    Ok(meridel_keystore::create_public_file(path, text.as_bytes())?)
 }
 
 /// The key goes first, since the file can end with a table.
@@ -288,9 +296,7 @@ fn initialize_client(
         config_path.display()
     );
     copy_genesis(directory, genesis)?;
-    let config = meridel_devnet::format_client_config(bank, Path::new(GENESIS_FILE_NAME), false)?;
-    meridel_keystore::create_public_file(&config_path, config.as_bytes())?;
-    append_time_zone(&config_path, zone.as_ref())?;
+    create_client_config(&config_path, bank, false, zone.as_ref())?;
     let result = json!({ "bank": bank, "chain_id": genesis.compute_chain_id(), "in_genesis": false });
     output.print_result(&result, || {
         format!(
@@ -352,6 +358,7 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
             NodeConfig::read(&config_path).map(|config| read_genesis(&config.genesis))
         {
             FoundingRecord::new(&key_directory, bank, earlier_genesis.compute_chain_id()).write_all()?;
+            print_note("note: the record of this node's chain is complete");
         }
         bail!(
             "{} exists: a node is initialised once. After a lost disk, start it with an empty data directory",
@@ -375,28 +382,42 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
     if adds_node {
         replace_member(&member_path, &member)?;
     }
-    let template = NodeConfig::new(bank, GENESIS_FILE_NAME);
-    meridel_devnet::initialize_bank_directory(
-        &directory,
-        &member,
-        Path::new(GENESIS_FILE_NAME),
-        chain_id,
-        &template,
-        if kept_config.is_some() { ClientConfigMode::Keep } else { ClientConfigMode::Create },
-    )
-    .with_context(|| format!("cannot initialise {}", directory.display()))?;
-    match &kept_config {
-        None => append_time_zone(&client_config_path, configured_zone.as_ref())?,
-        Some(config) if config.operator_token.is_none() => add_operator_token(&client_config_path)?,
-        Some(_) => {}
+    if kept_config.is_none() {
+        create_client_config(&client_config_path, bank, true, configured_zone.as_ref())?;
+    }
+    // The store comes last, because it rules out another attempt.
+    let create_node_files = || {
+        if record.is_none() {
+            ClientConfig::read(&client_config_path)?.load_verifier()?.add_own_member(member.clone());
+        }
+        let (template, genesis_path) =
+            (NodeConfig::new(bank, GENESIS_FILE_NAME), Path::new(GENESIS_FILE_NAME));
+        meridel_devnet::initialize_bank_directory(
+            &directory,
+            &member,
+            genesis_path,
+            chain_id,
+            &template,
+            ClientConfigMode::Keep,
+        )
+    };
+    if let Err(error) = create_node_files() {
+        if kept_config.is_none() {
+            _ = std::fs::remove_file(&client_config_path);
+        }
+        return Err(error.context(format!("cannot initialise {}", directory.display())));
+    }
+    if kept_config.is_some_and(|config| config.operator_token.is_none())
+        && let Err(error) = add_operator_token(&client_config_path)
+    {
+        print_note(&format!(
+            "warning: {error:#}; add operator_token = \"{KEY_DIRECTORY_NAME}/{OPERATOR_TOKEN_FILE_NAME}\" at the top of that file"
+        ));
     }
     // The record follows the files, so that a failure to write them does not use up the chain id.
-    founding_record
-        .write_all()
-        .context("the node is initialised, but its record is not; repeat this command")?;
-    if record.is_none() {
-        ClientConfig::read(&client_config_path)?.load_verifier()?.add_own_member(member);
-    }
+    founding_record.write_all().context(
+        "the node is initialised, but its record is not; repeat this command until it reports the record as complete",
+    )?;
     output.print_result(
         &json!({ "bank": bank, "chain_id": chain_id, "in_genesis": record.is_some() }),
         || {

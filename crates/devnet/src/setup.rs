@@ -86,11 +86,25 @@ pub fn initialize_bank_directory(
             create_public_file(&client_config_path, client_config.as_bytes())?;
             created_paths.push(&client_config_path);
         }
-        DiskStore::create(directory.join(&config.data_directory), chain_id, config.bank)?;
-        config.write(&config_path)
+        config.write(&config_path)?;
+        created_paths.push(&config_path);
+        // A complete store is never deleted, so nothing that can fail follows it.
+        create_store(&directory.join(&config.data_directory), chain_id, config.bank)
     };
     // No file is overwritten, so one that stayed would block the next attempt.
     create_files().inspect_err(|_| created_paths.iter().for_each(|path| _ = std::fs::remove_file(path)))
+}
+
+/// A failure leaves an empty `directory` empty, since a partial store would block the next attempt.
+fn create_store(directory: &Path, chain_id: Hash, bank: BankId) -> Result<()> {
+    let list_paths = || directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    let was_empty = list_paths().all(|path| path.ends_with("lost+found"));
+    DiskStore::create(directory, chain_id, bank).map_err(|error| {
+        for path in list_paths().filter(|path| was_empty && !path.ends_with("lost+found")) {
+            _ = std::fs::remove_dir_all(&path).or_else(|_| std::fs::remove_file(&path));
+        }
+        error.into()
+    })
 }
 
 fn build_node_config(member: &Member, genesis_path: &Path, template: &NodeConfig) -> Result<NodeConfig> {

@@ -134,6 +134,6 @@ fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(get_parent(path))?.sync_all()
 }
 
-fn get_parent(path: &Path) -> &Path {
+pub(crate) fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -4,12 +4,15 @@
 //! call refuses such a path, and the `meridel` command first becomes its owner. See journal/bugs/root-locks-state-directory.md.
 
 use std::{
+    collections::BTreeMap,
     fs::Metadata,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{MetadataExt, lchown},
     path::{Path, PathBuf, absolute},
 };
 
-use crate::KeystoreError;
+use meridel_types::KeyRole;
+
+use crate::{KeystoreError, files::get_parent, get_role_name};
 
 /// The kernel's limit for one path.
 const MAX_LINK_COUNT: usize = 40;
@@ -34,6 +37,32 @@ pub fn find_other_owner(path: &Path) -> Option<OtherOwner> {
 /// Fails if this process is root's, and another user controls `path`.
 pub fn refuse_other_owner(path: &Path) -> Result<(), KeystoreError> {
     find_other_owner(path).map_or(Ok(()), |owner| Err(KeystoreError::OtherOwner(owner)))
+}
+
+/// Gives root's new key file at `path` the owner of the keys of `role` beside it, so that their service can read it.
+/// That needs a directory in which only root can have placed those keys.
+pub fn inherit_key_owner(path: &Path, role: KeyRole) -> Result<(), KeystoreError> {
+    let change_owner = || {
+        let directory = get_parent(path);
+        let metadata = directory.metadata()?;
+        if !rustix::process::geteuid().is_root() || metadata.uid() != 0 || metadata.mode() & 0o022 != 0 {
+            return Ok(());
+        }
+        let mut owners = BTreeMap::new();
+        for entry in directory.read_dir()? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name.starts_with(get_role_name(role)) && name.ends_with(".key") {
+                owners.extend(entry.path().metadata().map(|key| (key.uid(), key.gid())));
+            }
+        }
+        owners.remove(&0);
+        match Vec::from_iter(owners)[..] {
+            [(uid, gid)] => lchown(path, Some(uid), Some(gid)),
+            _ => Ok(()),
+        }
+    };
+    change_owner().map_err(|cause| KeystoreError::from_io(path, cause))
 }
 
 fn find_controlling_user(path: &Path) -> Option<OtherOwner> {
@@ -69,10 +98,7 @@ fn find_controlling_user(path: &Path) -> Option<OtherOwner> {
 
 #[test]
 fn links_the_last_part_and_the_directory_of_a_file_decide_the_owner() {
-    use std::{
-        fs,
-        os::unix::fs::{lchown, symlink},
-    };
+    use std::{fs, os::unix::fs::symlink};
     if !rustix::process::geteuid().is_root() {
         assert!(
             std::env::var_os("MERIDEL_TEST_REQUIRE_PRIVILEGES").is_none(),

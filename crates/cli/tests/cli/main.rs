@@ -17,6 +17,7 @@ mod history;
 mod history_index;
 mod host_events;
 mod hsm;
+mod init_failures;
 mod lifecycle;
 mod members;
 mod node_operation;

@@ -169,3 +169,28 @@ fn root_becomes_a_user_without_an_account_while_the_name_service_is_unavailable(
     run_script(&workspace, &script);
     assert_eq!(fs::metadata(workspace.get_path("owned/member.json")).unwrap().uid(), NODE_UID);
 }
+
+#[test]
+fn root_gives_a_rotated_key_the_owner_of_the_key_that_it_replaces() {
+    let Some((workspace, _devnet)) = start_cluster_as_root() else { return };
+    let script = format!(
+        "mkdir -m 755 keys && mkdir -m 1777 public && cd banks/B001ZZT0/keys
+         install -m 600 -o {NODE_UID} voting.key ../../../keys/voting-2.key
+         install -m 600 -o {PAYER_UID} -t ../../../keys payment.key
+         install -m 600 -o {PAYER_UID} -t ../../../public payment.key"
+    );
+    run_script(&workspace, &script);
+    for (role, directory, expected_uid) in [
+        ("voting", "keys", NODE_UID),
+        ("payment", "keys", PAYER_UID),
+        ("governance", "keys", 0),
+        ("payment", "public", 0),
+    ] {
+        let path = format!("{directory}/{role}-3.key");
+        workspace.run_text(&format!(
+            "keys rotate --bank B001ZZT0 --role {role} --genesis genesis.json --key-output {path} --public-output {path}.json"
+        ));
+        let metadata = workspace.get_path(&path).metadata().unwrap();
+        assert_eq!((metadata.uid(), metadata.mode() & 0o777), (expected_uid, 0o600), "{path}");
+    }
+}
