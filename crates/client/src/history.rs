@@ -173,7 +173,14 @@ impl HistoryReader {
     /// Returns `None` at the end. After an error, the same page can be asked for again.
     pub async fn read_page(&mut self) -> Result<Option<HistoryPage>, ClientError> {
         let Some(fetch) = self.prefetch.take().or_else(|| self.start_fetch()) else { return Ok(None) };
-        let (result, duration) = fetch.await.expect("the fetch is aborted only on drop");
+        let (result, duration) = fetch.await.map_err(|error| match error.try_into_panic() {
+            Ok(panic) => std::panic::resume_unwind(panic),
+            // The runtime is shutting down, and has cancelled the fetch before the caller.
+            Err(error) => {
+                let failure = NodeFailure::Connection(error.to_string());
+                ClientError::Unknown { failures: vec![(self.client.get_bank(), failure)] }
+            }
+        })?;
         let (page, frontier) = result?;
         let is_continuous = self.frontier.as_ref().is_none_or(|previous| *previous == page.frontier);
         let is_last = frontier.get_size() == self.ledger.size;

@@ -128,7 +128,9 @@ pub(crate) async fn serve_reloads(
             request.report_result(&reload_credentials(&config_path, &mut config, &credentials, &tls_slot));
             config
         };
-        config = spawn_blocking(reload).await.expect("a reload does not panic");
+        // A runtime that is shutting down cancels the task.
+        let Ok(new_config) = spawn_blocking(reload).await else { return };
+        config = new_config;
     }
 }
 

@@ -141,3 +141,22 @@ async fn consecutive_statements_add_up_to_the_balance() {
         "{error}"
     );
 }
+
+/// A runtime that shuts down cancels its tasks in any order.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cancelled_history_fetch_is_an_error() {
+    let cluster = MockCluster::start(4).await;
+    let client = cluster.build_client();
+    let receipt = client.submit_batch(&cluster.sign_batch("b")).await.unwrap();
+    (0..4).for_each(|index| cluster.set_behavior(index, |_, _| Reply::Ignore));
+    let mut reader = client.read_history(0, receipt.certificate.header.ledger);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let handle = runtime.handle().clone();
+    runtime.shutdown_background();
+    let mut read = std::pin::pin!(reader.read_page());
+    let result = std::future::poll_fn(|context| {
+        let _runtime_guard = handle.enter();
+        read.as_mut().poll(context)
+    });
+    assert!(matches!(result.await, Err(ClientError::Unknown { .. })));
+}
