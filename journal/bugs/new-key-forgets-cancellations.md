@@ -6,6 +6,6 @@
 
 **Fix.** From [version 5](../rules-version-5.md) on, only the new key of a frozen bank deletes it. That is the procedure for a theft, after which the thief's cancellations could otherwise block the bank's library batches for 400 days.
 
-**Cost.** None. After a freeze and a new key, the ledger still forgets the dropped cancellations.
+**Cost.** None. After a freeze and a new key, the ledger still forgets the dropped cancellations, and [the gateway records its own again](new-key-forgets-gateway-withdrawals.md).
 
 **Test.** `a_new_payment_key_forgets_cancellations_only_if_the_bank_is_frozen`. It fails with `retains_cancellations` off.

@@ -12,3 +12,4 @@ A valid batch can still cost 20,000 reads of 1.4 kB, which only its bytes in the
 
 **Test.** `transaction_ids_take_one_lookup_of_distinct_keys_after_all_other_checks` fails with single lookups. The tests of the table require one visit for each key, and `transaction_ids_are_charged_if_the_node_may_look_them_up` the charge; those two were not run without the fix.
 With the tester's script, another bank's median latency is 78 ms, and 66 ms in the control, on a loaded machine.
+With 10,000 distinct ids that were rewritten before each of 8 checkpoints, it is 24 ms, and 2,891 ms with 0.5.0.

@@ -141,3 +141,31 @@ fn a_motion_hashes_no_allowance_that_it_does_not_change() {
     // Both histories complete the same number of nodes of their trees.
     assert_eq!(count_hashed_bytes(4), count_hashed_bytes(1));
 }
+
+/// Its record is among those of all motions, whose minimum expiry would also block every new freeze.
+#[test]
+#[should_panic(expected = "the freeze executes again")]
+fn known_issue_a_deleted_freeze_of_version_4_executes_again_after_a_reset() {
+    let mut fixture = Fixture::with_rules(4, 1, 4);
+    let freeze = toggle_freeze(&mut fixture, get_bank(1)).unwrap();
+    execute_fundings(&mut fixture, std::iter::repeat_n(TEST_TIME_MS + 7 * DAY_MS, 1_040));
+    for upgrade in fixture.ledger.list_due_upgrades() {
+        fixture.apply_item(upgrade).unwrap();
+    }
+    fixture.cross_boundary();
+    fixture.time_ms = AHEAD_MS;
+    reset_time(&mut fixture);
+    assert!(fixture.decide_item(freeze).is_err(), "the freeze executes again");
+}
+
+#[test]
+#[should_panic(expected = "the freeze is refused")]
+fn known_issue_seventeen_freezes_under_a_wrong_time_block_the_next_after_a_reset() {
+    let mut fixture = Fixture::new(4, 1);
+    for _ in 0..17 {
+        fixture.time_ms += DAY_MS;
+        toggle_freeze(&mut fixture, get_bank(1)).unwrap();
+    }
+    reset_time(&mut fixture);
+    assert!(toggle_freeze(&mut fixture, get_bank(1)).is_ok(), "the freeze is refused");
+}
