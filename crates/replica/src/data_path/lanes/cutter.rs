@@ -195,6 +195,11 @@ impl Cutter {
                 if limits.credit_bytes > super::MIN_CREDIT_BYTES
                     && timing.now_us > state.last_range.0 + late_us =>
             {
+                // The owner's acknowledgment stays unchecked while its window holds back the end of the lane.
+                let owner = &mut state.holders[usize::from(LaneId::from_index(index).owner)];
+                if owner.unchecked.iter().any(Option::is_some) {
+                    (owner.start, owner.end) = (lane.get_start(), lane.get_verified_end());
+                }
                 let held_end = state.compute_quorum_end(
                     lane,
                     lanes.own_index,

@@ -397,6 +397,19 @@ fn a_cut_names_what_a_quorum_holds_and_a_little_more_of_a_prompt_small_lane() {
 }
 
 #[test]
+fn an_owner_holds_its_late_lane_although_its_acknowledgment_is_ahead_of_the_leader() {
+    let (lanes, mut cutter) = build_leader("ab", 150, ["", ""]);
+    let acknowledgments =
+        build_receiver(2, &build_batches("abc", 150)).take_acknowledgments(LEADER, 0).unwrap();
+    let owner = usize::from(acknowledgments.ranges[0].lane.owner);
+    for (voter, expected) in [(2, ""), (owner, "ab")] {
+        cutter.record_acknowledgments(voter, &acknowledgments, 0);
+        let contents = cutter.select_ranges(&lanes, [].iter(), &SALT, &LIMITS, &build_timing(100_000));
+        assert_eq!(join_cut_ids(&contents), expected, "voter {voter}");
+    }
+}
+
+#[test]
 fn a_busy_lanes_advance_follows_its_own_ranges_up_to_a_limit() {
     let (lanes, mut cutter) = build_leader("abcdefghijklmnopqrstuvwxyz", 150, ["", ""]);
     // No range is ordered, so each cut starts at the same batch.
