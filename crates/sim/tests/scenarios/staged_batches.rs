@@ -396,23 +396,32 @@ fn staged_batches_on_slow_links_leave_room_for_blocks() -> TestResult {
     check_staged_batches_on_slow_links(13, 10, 6, 0)
 }
 
+/// On equal links few seeds have such a voter, so this one has a slower one.
 /// See journal/bugs/staged-batches-fill-links.md.
 #[test]
 #[should_panic(expected = "small batches are refused")]
 fn known_issue_a_voter_that_still_downloads_staged_batches_refuses_its_clients() {
-    for seed in [2, 5, 8, 9, 11, 12, 14, 19] {
-        check_staged_batches_on_slow_links(7, 2, 4, seed).unwrap();
-        check_staged_batches_on_slow_links(13, 10, 6, seed).unwrap();
-    }
+    let options = LoadOptions {
+        voter_count: 13,
+        slow_nodes: vec![0],
+        slow_link_mbit_s: 2,
+        duration_s: 45,
+        ..build_options(10)
+    };
+    check_staged_batches_under_load(options, 6, 300 * SECOND_US).unwrap();
 }
 
-/// Each new leader begins the download again. See journal/relays-option-c.md.
+/// Each new leader begins the download again. Few seeds take three minutes, but all take over one, although a link
+/// carries the four files in 26 s. See journal/relays-option-c.md.
 #[test]
-#[should_panic(expected = "waits over 150000000 us")]
+#[should_panic(expected = "waits over 60000000 us")]
 fn known_issue_the_last_of_four_files_can_take_three_minutes_on_2_mbit_s() {
-    for seed in [360, 13, 5, 11] {
-        check_staged_batches_on_slow_links(7, 2, 4, seed).unwrap();
-    }
+    check_staged_batches_under_load(
+        LoadOptions { voter_count: 7, duration_s: 25, ..build_options(2) },
+        4,
+        60 * SECOND_US,
+    )
+    .unwrap();
 }
 
 fn check_staged_batches_on_slow_links(
@@ -421,14 +430,12 @@ fn check_staged_batches_on_slow_links(
     batch_count: usize,
     seed: u64,
 ) -> TestResult {
-    let options = LoadOptions {
-        voter_count,
-        vote_routing: Some(VoteRouting::Relays),
-        batches_per_s: 10,
-        duration_s: 25,
-        seed,
-        ..build_options(link_mbit_s)
-    };
+    let options = LoadOptions { voter_count, seed, duration_s: 25, ..build_options(link_mbit_s) };
+    check_staged_batches_under_load(options, batch_count, 300 * SECOND_US / link_mbit_s)
+}
+
+fn check_staged_batches_under_load(options: LoadOptions, batch_count: usize, limit_us: u64) -> TestResult {
+    let options = LoadOptions { vote_routing: Some(VoteRouting::Relays), batches_per_s: 10, ..options };
     let mut cluster = options.build_cluster();
     cluster.start_and_warm_up()?;
     let operations = Vec::from_iter((1..=batch_count).map(|node| {
@@ -440,7 +447,7 @@ fn check_staged_batches_on_slow_links(
         "small batches are refused: {report}"
     );
     assert!(report.total.latencies.max_us < 2 * SECOND_US, "{report}");
-    cluster.wait_for_receipts(&operations, 300 * SECOND_US / link_mbit_s)
+    cluster.wait_for_receipts(&operations, limit_us)
 }
 
 /// Each source may have one fragment in transit. Simulated links drop no packet, so this checks the cause.

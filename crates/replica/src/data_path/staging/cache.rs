@@ -51,6 +51,10 @@ impl Cache {
         self.batches.iter().find(|cached| cached.hash == *hash).map(|cached| &cached.batch)
     }
 
+    pub fn is_listed(&self, hash: &Hash) -> bool {
+        self.batches.iter().any(|cached| cached.is_listed && cached.hash == *hash)
+    }
+
     /// Returns true if the leader spreads a batch with the id `key`, or has proposed it.
     pub fn is_in_progress(&self, key: &BatchKey) -> bool {
         self.batches.iter().any(|cached| {

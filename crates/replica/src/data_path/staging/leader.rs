@@ -70,7 +70,7 @@ impl Staging {
     }
 
     /// Returns `None` until a quorum holds the batch. A voter that lacks it misses every block until it has caught up,
-    /// so the last ones get as long again. Unlike `listed_us`, the times of the claims outlast a view.
+    /// so the last ones get as long again, from the end of their last other download. Unlike `listed_us`, the times of the claims outlast a view.
     fn find_proposal_time_us(
         &self,
         cached: &CachedBatch,
@@ -81,11 +81,16 @@ impl Staging {
         let voters = peers.get_other_voters().iter().copied().filter(|bank| peers.is_connected(*bank));
         let claims_us = self.sources.list_claim_times_us(&cached.hash, voters.clone());
         let quorum_us = *claims_us.get(context.membership.get_quorum().saturating_sub(2))?;
-        if claims_us.len() == voters.count() {
+        if claims_us.len() == voters.clone().count() {
             return Some(quorum_us);
         }
         let max_delay_us =
             context.timing.timeout_us.max(MAX_DELAY_US_PER_BYTE * cached.batch.get_encoded_length() as u64);
-        Some(quorum_us + max_delay_us.min(quorum_us - listed_us.min(claims_us[0])))
+        let late_voters = voters.filter(|bank| !self.sources.is_held_by(*bank, &cached.hash));
+        let holdings = late_voters.flat_map(|bank| self.sources.get_holdings(bank));
+        let listed_holdings = holdings.filter(|holding| self.cache.is_listed(&holding.hash));
+        let start_us = listed_holdings.map(|holding| holding.since_us).fold(quorum_us, u64::max);
+        let spread_us = quorum_us - listed_us.min(claims_us[0]);
+        Some((start_us + spread_us).min(quorum_us + max_delay_us))
     }
 }
