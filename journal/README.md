@@ -19,6 +19,7 @@ Each file records one design decision: the problem, every option with its number
 - [Ten thousand members, most without a node](members-without-nodes.md)
 - [Freezes and suspensions](freeze-and-suspend.md)
 - [The queue, offsetting and payment versus payment](queue-and-offsetting.md)
+- [One distance for the quorum that votes](quorum-distance.md)
 - [The order of leaders](leader-order.md)
 - [Detecting a silent leader or carrier](silent-leaders.md)
 - [The longest waits, and why some miss their targets](longest-waits.md)

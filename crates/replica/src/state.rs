@@ -194,6 +194,8 @@ pub(crate) struct ViewState {
     pub return_paths: ReturnPaths,
     /// When the highest certificate last rose.
     pub certified_us: u64,
+    /// The view's last committed block came without a cut. Such a block commits as soon as it has been pulled.
+    pub is_root_pulled: bool,
 }
 
 impl ViewState {
@@ -216,6 +218,7 @@ impl ViewState {
             collector: Collector::default(),
             return_paths: ReturnPaths::default(),
             certified_us: 0,
+            is_root_pulled: false,
         }
     }
 

@@ -8,6 +8,7 @@ pub(crate) mod carrier;
 mod component_tests;
 mod context;
 mod cuts;
+pub(crate) mod drain;
 pub(crate) mod fair_queue;
 pub(crate) mod feeding;
 pub(crate) mod inline_work;

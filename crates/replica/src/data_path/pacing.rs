@@ -138,6 +138,10 @@ impl Pacing {
         self.smoothed_prepare_us
     }
 
+    pub fn get_last_prepare_us(&self) -> u64 {
+        self.last_prepare_us
+    }
+
     pub fn record_prepared_block(&mut self, wait_us: u64, byte_count: usize, timing: &Timing) {
         self.smoothed_link_queue_us =
             (15 * self.smoothed_link_queue_us + timing.inbound_queue_us + timing.outbound_queue_us) / 16;

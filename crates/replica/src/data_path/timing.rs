@@ -1,7 +1,7 @@
 //! The measured delays that the components share. Each is a median or a quorum value over the voters,
 //! so no f of them can move it past a correct one.
 
-/// The least delay rises by one part in this many, to follow clock drift and a longer route.
+/// The least delay rises by one part in this many, to follow clock drift.
 const DRIFT_DIVISOR: u64 = 2_000;
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -18,6 +18,8 @@ const STEPS_PER_ROUND_TRIP: u64 = 2;
 const MIN_STEP_US: u64 = 3_000;
 /// A window that limits nothing returns to its initial size by one part in this many at each step.
 const DECAY_DIVISOR: u64 = 200;
+/// From one and a half times its target on, a window shrinks so fast that a queue of its own would follow.
+const YIELD_ERROR_PERMILLE: i64 = -500;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Window {
@@ -36,6 +38,9 @@ pub(crate) struct Window {
     is_jitter_tolerated: bool,
     smoothed_delay_us: u64,
     next_ramp_us: u64,
+    /// The sender has used the whole window since the last step.
+    is_exhausted: bool,
+    held_us: u64,
 }
 
 impl Window {
@@ -55,6 +60,8 @@ impl Window {
             is_jitter_tolerated: false,
             smoothed_delay_us: 0,
             next_ramp_us: 0,
+            is_exhausted: false,
+            held_us: 0,
         }
     }
 
@@ -66,6 +73,20 @@ impl Window {
     /// A window that is partly used paces its bytes, so their delay says nothing about a multiple of it.
     pub fn mark_full(&mut self) {
         self.was_full = true;
+    }
+
+    pub fn mark_exhausted(&mut self) {
+        self.is_exhausted = true;
+    }
+
+    /// Returns when the window has last limited its sender without yielding to the delay, which may thus be its queue.
+    pub fn get_held_us(&self) -> u64 {
+        self.held_us
+    }
+
+    /// Has no effect on a window that tolerates jitter.
+    pub fn pause_ramp(&mut self, now_us: u64) {
+        self.next_ramp_us = now_us + RAMP_PAUSE_US;
     }
 
     /// Returns true if the window multiplies as soon as it has been full.
@@ -116,9 +137,15 @@ impl Window {
         self.next_step_us = now_us + MIN_STEP_US.max(round_trip_us / STEPS_PER_ROUND_TRIP);
         let error_permille = 1000 - (1000 * delay_us.min(2 * target_us) / target_us.max(1)) as i64;
         self.is_starting &= error_permille > 500;
+        if std::mem::take(&mut self.is_exhausted)
+            && error_permille > YIELD_ERROR_PERMILLE
+            && self.size > self.min
+        {
+            self.held_us = now_us;
+        }
         let max_growth = std::mem::take(&mut self.max_growth);
         if error_permille <= 500 {
-            self.next_ramp_us = now_us + RAMP_PAUSE_US;
+            self.pause_ramp(now_us);
         }
         self.smoothed_delay_us = ((SMOOTHED_STEP_COUNT - 1) * self.smoothed_delay_us
             + delay_us.min(2 * target_us))

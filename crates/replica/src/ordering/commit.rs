@@ -32,6 +32,12 @@ impl<S: Store> Replica<S> {
         self.inform_signer(&certificate);
         self.publish_conflicting_proposal(&certificate.header);
         let mut blocks = self.chain.move_root(certificate.clone());
+        if let Some(block) = blocks.last()
+            && certificate.header.view == self.view.number
+        {
+            self.view.is_root_pulled = block.lanes.is_none();
+            self.record_commit_wait(block.received_us);
+        }
         for block in &mut blocks {
             self.measure_latency(block);
             let entry_count = block.executed.entries.len() as u64;

@@ -4,6 +4,7 @@
 //! received bytes, and [`health::Health`] the states of the members. `routing` connects them to the replica.
 
 pub(crate) mod clocks;
+pub(crate) mod distance;
 pub(crate) mod fragments;
 pub(crate) mod health;
 pub(crate) mod inbound;
@@ -19,10 +20,9 @@ use std::collections::BTreeMap;
 
 use meridel_types::{BankId, api::MemberState};
 
+use self::distance::{CommitDistances, RoundTrips};
 use crate::{
-    Progress,
-    data_path::{pacing::WIDE_AREA_ROUND_TRIP_US, timing::select_reached_value},
-    ordering::chain::MAX_VOTE_DISTANCE,
+    Progress, data_path::pacing::WIDE_AREA_ROUND_TRIP_US, ordering::chain::MAX_VOTE_DISTANCE,
     state::EpochState,
 };
 
@@ -54,7 +54,7 @@ pub(crate) struct Peer {
     /// The lower of the last two samples, so that one stall does not count.
     round_trip_us: Option<u64>,
     last_sample_us: Option<u64>,
-    min_round_trip_us: Option<u64>,
+    recent_round_trips: RoundTrips,
     last_pong_id: u64,
     banned_until_us: u64,
     /// The peer has said that it is starting and far behind, so it cannot follow a view or lead.
@@ -86,7 +86,7 @@ impl Peer {
     }
 
     pub fn get_min_round_trip_us(&self) -> Option<u64> {
-        self.min_round_trip_us
+        self.recent_round_trips.get_min_us()
     }
 
     pub fn get_site(&self) -> Option<BankId> {
@@ -151,10 +151,11 @@ pub(crate) struct Peers {
     connected_count: usize,
     /// The median over the voters, which f liars cannot move past an honest value. It includes queueing.
     round_trip_us: u64,
-    /// The median of the lowest samples, which reflects distance and not load.
+    /// See [`distance`].
     distance_us: u64,
-    /// The lowest sample within which a quorum is reached.
-    quorum_distance_us: u64,
+    /// The part of `distance_us` that pings and observed absences explain.
+    pinged_distance_us: u64,
+    commit_distances: CommitDistances,
     /// The lowest bank that is much nearer than `distance_us`, which may be this node.
     site: Option<BankId>,
     /// The bytes of all batches that this run has committed.
@@ -278,16 +279,13 @@ impl Peers {
 
 /// Pings and round trips.
 impl Peers {
+    /// Returns the round trip with queues, which is at least the distance.
     pub fn get_round_trip_us(&self) -> u64 {
-        self.round_trip_us
+        self.round_trip_us.max(self.distance_us)
     }
 
     pub fn get_distance_us(&self) -> u64 {
         self.distance_us
-    }
-
-    pub fn get_quorum_distance_us(&self) -> u64 {
-        self.quorum_distance_us
     }
 
     pub fn get_site(&self) -> Option<BankId> {
@@ -296,7 +294,7 @@ impl Peers {
 
     /// Returns true if `bank` is at this node's site, or there is only one site.
     pub fn is_near(&self, bank: BankId) -> bool {
-        let round_trip_us = self.find_peer(bank).and_then(|peer| peer.min_round_trip_us);
+        let round_trip_us = self.find_peer(bank).and_then(Peer::get_min_round_trip_us);
         !self.is_wide_area() || round_trip_us.is_some_and(|us| 2 * us < self.distance_us)
     }
 
@@ -332,16 +330,12 @@ impl Peers {
         let Some(peer) = self.by_bank.get_mut(&sender).filter(|peer| id > peer.last_pong_id) else {
             return false;
         };
-        let select_lower =
-            |earlier: Option<u64>| Some(earlier.map_or(sample_us, |earlier| earlier.min(sample_us)));
         peer.last_pong_id = id;
         let has_jumped = peer.last_sample_us.is_none_or(|last_us| sample_us > 2 * last_us)
             && sample_us > 2 * self.round_trip_us + MIN_JUMP_US;
-        peer.round_trip_us = select_lower(peer.last_sample_us.replace(sample_us));
-        // The minimum drifts upwards, so that it follows a longer route within a few samples.
-        peer.min_round_trip_us =
-            select_lower(peer.min_round_trip_us.map(|min_us| min_us + sample_us / 8 + 1));
-        self.update_distances(epoch);
+        peer.round_trip_us = Some(peer.last_sample_us.replace(sample_us).unwrap_or(sample_us).min(sample_us));
+        peer.recent_round_trips.record_sample(sample_us, now_us);
+        self.update_distances(epoch, now_us);
         has_jumped
     }
 
@@ -355,19 +349,17 @@ impl Peers {
         std::iter::once(sender).chain(others).collect()
     }
 
-    fn update_distances(&mut self, epoch: &EpochState) {
-        let voters = &epoch.other_voters;
-        self.round_trip_us = self.compute_median(voters, |peer| peer.round_trip_us);
-        self.distance_us = self.compute_median(voters, |peer| peer.min_round_trip_us);
-        let samples = voters.iter().filter_map(|bank| self.find_peer(*bank)?.min_round_trip_us);
-        self.quorum_distance_us = select_reached_value(samples, epoch.get_fault_bound() + 1);
+    fn update_distances(&mut self, epoch: &EpochState, now_us: u64) {
+        self.round_trip_us = self.compute_median_round_trip_us(&epoch.other_voters);
+        self.update_quorum_distance(epoch, now_us);
         let lowest_near = self.by_bank.keys().find(|bank| self.is_near(**bank));
         self.site = lowest_near.filter(|_| self.is_wide_area()).map(|bank| epoch.own_bank.min(*bank));
     }
 
     /// A voter without a sample counts as near.
-    fn compute_median(&self, voters: &[BankId], get_sample: impl Fn(&Peer) -> Option<u64>) -> u64 {
-        let samples = voters.iter().map(|bank| self.find_peer(*bank).and_then(&get_sample).unwrap_or(0));
+    fn compute_median_round_trip_us(&self, voters: &[BankId]) -> u64 {
+        let samples =
+            voters.iter().map(|bank| self.find_peer(*bank).and_then(Peer::get_round_trip_us).unwrap_or(0));
         let mut samples: Vec<u64> = samples.collect();
         let middle = samples.len() / 2;
         if samples.is_empty() { 0 } else { *samples.select_nth_unstable(middle).1 }

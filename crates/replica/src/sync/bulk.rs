@@ -145,6 +145,7 @@ impl Bulk {
         self.bytes_per_s.adjust(now_us, feedback_us, timing.outbound_queue_us, target_us);
         if now_us < self.next_send_us {
             self.bytes_per_s.mark_limiting();
+            self.bytes_per_s.mark_exhausted();
             return None;
         }
         let (recipient, message) = self.queue.pop_next()?;
@@ -152,6 +153,11 @@ impl Bulk {
         let duration_us = message.compute_encoded_length() as u64 * 1_000_000 / bytes_per_s;
         self.next_send_us = self.next_send_us.max(now_us.saturating_sub(BURST_US)) + duration_us;
         Some((recipient, message))
+    }
+
+    /// Returns when the pace has last held a queue.
+    pub fn get_held_us(&self) -> u64 {
+        self.bytes_per_s.get_held_us()
     }
 
     pub fn find_deadline_us(&self) -> Option<u64> {

@@ -33,7 +33,7 @@ pub(crate) struct ViewContext {
 
     /// The view timeout without its backoff.
     pub base_timeout_us: u64,
-    /// The median over the voters, with queueing.
+    /// The median over the voters, with queueing, and at least the distance of the working quorum.
     pub round_trip_us: u64,
     /// At least `round_trip_us`, and follows a new queue sooner.
     pub loaded_round_trip_us: u64,

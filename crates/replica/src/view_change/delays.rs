@@ -4,14 +4,13 @@
 const MIN_QUEUE_US: u64 = 10_000;
 const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
 
-/// The times of the network are medians over the voters.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Delays {
-    /// From the last pings.
+    /// The median of the last pings, and at least `distance_us`.
     pub round_trip_us: u64,
-    /// The round trip without queueing.
+    /// The round trip to the working quorum, without queueing.
     pub distance_us: u64,
-    /// The current queueing delay, in both directions together.
+    /// The median queueing delay, in both directions together.
     pub queue_us: u64,
     pub sync_us: u64,
 }
@@ -26,12 +25,23 @@ impl Delays {
         self.round_trip_us.max(self.distance_us + self.queue_us)
     }
 
+    /// Returns what a phase of votes may take beyond the distance of its voters.
+    pub fn estimate_phase_overhead_us(&self, voter_count: usize) -> u64 {
+        let queue_us = self.estimate_round_trip_us() - self.distance_us;
+        queue_us + (self.sync_us + compute_size_allowance_us(voter_count)) / 2
+    }
+
     /// Returns the view timeout without its backoff.
     pub fn compute_base_timeout_us(&self, min_timeout_ms: u64, voter_count: usize) -> u64 {
         let measured_us = 4 * (self.estimate_round_trip_us() + self.sync_us);
-        let size_allowance_us = 1000 * voter_count.saturating_sub(32) as u64;
-        1000 * min_timeout_ms + measured_us.min(MAX_MEASURED_ALLOWANCE_US) + size_allowance_us
+        1000 * min_timeout_ms
+            + measured_us.min(MAX_MEASURED_ALLOWANCE_US)
+            + compute_size_allowance_us(voter_count)
     }
+}
+
+fn compute_size_allowance_us(voter_count: usize) -> u64 {
+    1000 * voter_count.saturating_sub(32) as u64
 }
 
 #[cfg(test)]

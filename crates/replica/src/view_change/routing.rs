@@ -17,7 +17,7 @@ use crate::{
     Fallible, Message, Progress, Replica, Store, Timeout,
     data_path::inline_work::InlineWork,
     ordering::chain::get_block_key,
-    peers::{Peer, Peers},
+    peers::{Peer, Peers, distance::CommitWaits},
     persistence::records::Record,
     state::{EpochState, ViewState},
 };
@@ -94,6 +94,20 @@ impl<S: Store> Replica<S> {
     pub(crate) fn compute_base_timeout_us(&self) -> u64 {
         let voter_count = self.epoch.membership.get_voter_count();
         self.measure_delays().compute_base_timeout_us(self.config.settings.min_view_timeout_ms, voter_count)
+    }
+
+    /// Runs for a commit in the current view, whose block has arrived at `received_us`.
+    pub(crate) fn record_commit_wait(&mut self, received_us: u64) {
+        let (now_us, voter_count) = (self.now.monotonic_us, self.epoch.membership.get_voter_count());
+        let overhead_us = self.measure_delays().estimate_phase_overhead_us(voter_count);
+        // A commit vote may wait for the next packet.
+        let spacing_us = if self.has_lanes() { self.compute_spacing_us() } else { 0 };
+        let total_us = now_us - received_us;
+        let half_us = total_us.saturating_sub(spacing_us) / 2;
+        // Late votes can put the whole wait into the first phase.
+        let phase_us = self.pacing.get_last_prepare_us().clamp(half_us, total_us);
+        let [total_us, phase_us] = [total_us, phase_us].map(|us| us.saturating_sub(overhead_us));
+        self.peers.record_commit(self.view.leader, CommitWaits { total_us, phase_us }, now_us);
     }
 
     pub(crate) fn compute_view_timeout_us(&self) -> u64 {
@@ -231,7 +245,7 @@ impl<S: Store> Replica<S> {
 
     fn delay_timeout(&mut self) -> bool {
         let (context, signer) = (self.build_view_context(), &self.epoch.signer);
-        let vote_us = self.peers.get_quorum_distance_us() + self.log.estimate_sync_time_us(context.now_us);
+        let vote_us = self.peers.get_distance_us() + self.log.estimate_sync_time_us(context.now_us);
         let block = signer.get_prepared().and_then(|prepared| self.chain.find_block(get_block_key(prepared)));
         let vote = block.map(|block| PendingVote {
             height: block.proposal.header.height,

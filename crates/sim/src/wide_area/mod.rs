@@ -39,19 +39,21 @@ impl WideAreaPlan {
         }
     }
 
-    /// Returns a running cluster with the delays before the change.
-    pub fn start_cluster(&self) -> Result<Cluster, Violation> {
+    pub fn build_cluster(&self) -> Cluster {
         let options = self.build_load_options();
         let mut config = options.build_config();
         config.settings.leader_term_ms = self.leader_term_ms;
-        let mut cluster = options.build_cluster_from(config);
+        options.build_cluster_from(config)
+    }
+
+    /// Starts the nodes with the delays before the change, and registers the members.
+    pub fn start_cluster(&self, cluster: &mut Cluster) -> Result<(), Violation> {
         trace!(cluster, "{self:?}");
-        self.set_latencies(&mut cluster, false);
+        self.set_latencies(cluster, false);
         // Their banks send no load.
         self.faulty_nodes.iter().for_each(|&node| cluster.declare_faulty(node));
         cluster.start_and_warm_up()?;
-        self.register_members(&mut cluster)?;
-        Ok(cluster)
+        self.register_members(cluster)
     }
 
     /// Runs the load and the change on `cluster`, and checks the rate after the change.

@@ -114,7 +114,11 @@ fn a_lane_is_ordered_although_a_liar_and_a_lagging_voter_do_not_acknowledge_it()
 /// Without a handoff, the owner's batches wait for a handover, which takes a second.
 #[test]
 fn an_owner_that_the_leader_omits_hands_off_its_batches() -> TestResult {
-    let options = LoadOptions { batches_per_s: 300, duration_s: 2, ..build_options(100) };
+    (0..6).into_par_iter().try_for_each(check_omitted_owner)
+}
+
+fn check_omitted_owner(seed: u64) -> TestResult {
+    let options = LoadOptions { batches_per_s: 300, duration_s: 2, seed, ..build_options(100) };
     let mut cluster = options.build_cluster();
     cluster.start_and_warm_up()?;
     let (leader, owner) = (cluster.get_leader(), cluster.list_followers()[1]);

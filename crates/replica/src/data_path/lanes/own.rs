@@ -38,6 +38,11 @@ impl Lanes {
         self.senders.get(class as usize).map_or(0, Sender::get_window_bytes)
     }
 
+    /// Returns when a send window has last held a queue.
+    pub fn find_held_us(&self) -> u64 {
+        self.senders.iter().map(Sender::get_held_us).max().unwrap_or(0)
+    }
+
     /// Returns true if only a send window that is about to multiply can limit the own lane.
     pub fn is_ramping(&self, class: SizeClass, credit_bytes: u64) -> bool {
         self.list_own_lanes().nth(class as usize).is_some_and(|(sender, lane)| {

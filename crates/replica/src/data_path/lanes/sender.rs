@@ -23,6 +23,8 @@ const PREFERENCE_QUEUE_US: u64 = 4_000;
 const USUAL_INTERVAL_US: u64 = 20_000;
 /// The delays of busy processors vary widely.
 const TURN_DELAY_COUNT: u64 = 8;
+/// Lane data and its acknowledgment each wait for a packet, which takes up to one and a half block intervals.
+const ACKNOWLEDGMENT_INTERVAL_COUNT: u64 = 3;
 const MIN_WINDOW_BYTES: u64 = 1 << 10;
 /// The least windows of all lanes of a class together. The controller shares a link unevenly and takes
 /// jitter for a queue, and a lane with less would take seconds for a few batches.
@@ -76,6 +78,8 @@ pub(super) struct Sender {
     quorum_end: u64,
     /// The value of `quorum_end` when the window was last adjusted.
     counted_end: u64,
+    /// Since when the window has been full without an acknowledgment.
+    full_since_us: Option<u64>,
     /// When `quorum_end` last rose.
     pub progress_us: u64,
     /// The end of what cuts have named, which every voter needs now.
@@ -103,6 +107,7 @@ impl Sender {
                 .with_ramp(true),
             quorum_end: start,
             counted_end: start,
+            full_since_us: None,
             progress_us: 0,
             named_end: start,
             expectation: None,
@@ -131,6 +136,10 @@ impl Sender {
 
     pub fn get_window_bytes(&self) -> u64 {
         self.window.get_size()
+    }
+
+    pub fn get_held_us(&self) -> u64 {
+        self.window.get_held_us()
     }
 
     pub fn get_preferred_bytes(&self) -> u64 {
@@ -165,8 +174,22 @@ impl Sender {
         if 2 * self.referenced.count_direct_bytes(counted_end, self.get_end()) >= self.window.get_size() {
             self.window.allow_growth(acknowledged_bytes);
         }
+        // No status may leave while the lanes wait for each other, so only its late acknowledgment shows a burst.
+        let timely_us = timing.round_trip_us
+            + ACKNOWLEDGMENT_INTERVAL_COUNT * interval_us
+            + self.target_queue_us
+            + TURN_DELAY_COUNT * timing.turn_delay_us;
+        if self
+            .full_since_us
+            .take_if(|_| quorum_end > counted_end)
+            .is_some_and(|since_us| timing.now_us > since_us + timely_us)
+        {
+            self.window.pause_ramp(timing.now_us);
+        }
         if self.get_end() - quorum_end >= self.window.get_size() {
+            self.full_since_us.get_or_insert(timing.now_us);
             self.window.mark_full();
+            self.window.mark_exhausted();
         }
         if self.get_end() - lane.get_resolved_end() >= self.preference.get_size() {
             self.preference.allow_growth(acknowledged_bytes);

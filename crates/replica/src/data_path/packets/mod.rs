@@ -11,7 +11,10 @@ use meridel_types::{BankId, SignedBatch};
 
 use crate::{
     Message, Status,
-    data_path::timing::{LeastDelay, select_reached_value},
+    data_path::{
+        drain::Drain,
+        timing::{LeastDelay, select_reached_value},
+    },
     timers::MAX_TICK_GAP_US,
 };
 
@@ -44,6 +47,10 @@ struct Path {
     unechoed_us: VecDeque<u64>,
     inbound_queue_us: u64,
     outbound_queue_us: u64,
+    /// The parts of `inbound_queue_us`, and of the queue that the peer reports, that are a longer route. They stay
+    /// local, or an idle node would hide the queue that a busy one holds.
+    inbound_route_us: u64,
+    outbound_route_us: u64,
     is_stalled: bool,
     /// When its last two stalls stop counting. A single one predicts no other.
     stalls_expire_us: [u64; 2],
@@ -85,6 +92,7 @@ pub(crate) struct Packets {
     /// Inbound and outbound.
     median_queues_us: (u64, u64),
     next_median_us: u64,
+    drain: Drain,
     next_stall_check_us: u64,
     /// The median time of the voters' last packets, and since when it has risen without a gap.
     last_median_us: u64,
@@ -135,9 +143,30 @@ impl Packets {
         let paths = paths.filter(|path| now_us < path.received_us + MAX_SAMPLE_AGE_US);
         let count = self.sampled_voters.len() / 2 + 1;
         self.median_queues_us = (
-            select_reached_value(paths.clone().map(|path| path.inbound_queue_us), count),
+            select_reached_value(
+                paths.clone().map(|path| path.inbound_queue_us - path.inbound_route_us),
+                count,
+            ),
             select_reached_value(paths.map(|path| path.outbound_queue_us), count),
         );
+    }
+
+    /// Returns since when the median delays have been those of a longer route, and then stops counting them as queues.
+    /// No minority of the voters can cause that.
+    pub fn detect_longer_route(
+        &mut self,
+        find_held_us: impl FnOnce() -> u64,
+        round_trip_us: u64,
+        now_us: u64,
+    ) -> Option<u64> {
+        let delay_us = self.median_queues_us.0 + self.median_queues_us.1;
+        let start_us = self.drain.record_delay(delay_us, find_held_us, round_trip_us, now_us)?;
+        for path in self.paths.values_mut() {
+            // Later samples lower each of these to the least.
+            (path.inbound_route_us, path.outbound_route_us) = (path.inbound_queue_us, u64::MAX);
+            path.echo_delay = LeastDelay::default();
+        }
+        Some(start_us)
     }
 
     /// Every voter sends a packet for each block, and at least in each `spacing_us` while blocks follow each other.
@@ -179,8 +208,10 @@ impl Packets {
         }
         let delay_us = i128::from(now_us) - i128::from(status.sent_us);
         path.inbound_queue_us = path.inbound_delay.record_sample(delay_us, now_us);
+        path.inbound_route_us = path.inbound_route_us.min(path.inbound_queue_us);
+        path.outbound_route_us = path.outbound_route_us.min(status.queue_us);
         path.outbound_queue_us = (path.measure_unechoed_queue_us(status, now_us) / BURST_DIVISOR)
-            .max(status.queue_us.min(u32::MAX.into()));
+            .max((status.queue_us - path.outbound_route_us).min(u32::MAX.into()));
         (path.peer_sent_us, path.received_us) = (status.sent_us, now_us);
         true
     }

@@ -25,6 +25,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn place_batches(&mut self) {
         let now_us = self.now.monotonic_us;
         self.packets.update_medians(now_us);
+        self.follow_longer_route();
         self.packets.detect_stalls(self.compute_spacing_us(), now_us);
         let (context, interval_us) = (self.build_data_path_context(), self.choose_block_interval_us());
         let limits = self.pacing.compute_limits();
@@ -75,6 +76,21 @@ impl<S: Store> Replica<S> {
             self.carrier.fill_lane(&mut self.lanes, class, credit_bytes, now_us);
         }
         self.perform_data_path_actions(actions);
+    }
+
+    fn follow_longer_route(&mut self) {
+        let (distance_us, now_us) = (self.peers.get_distance_us(), self.now.monotonic_us);
+        let find_held_us = || {
+            self.lanes
+                .find_held_us()
+                .max(self.forwarding.find_held_us())
+                .max(self.bulk.get_held_us())
+                .max(self.staging.get_held_us())
+        };
+        if let Some(start_us) = self.packets.detect_longer_route(find_held_us, distance_us, now_us) {
+            self.peers.drop_round_trips_before(start_us);
+            self.count_event("longer_routes");
+        }
     }
 
     fn list_routes(&mut self, class: SizeClass, context: &Context) -> Vec<Route> {
@@ -129,7 +145,7 @@ impl<S: Store> Replica<S> {
             },
             is_following: self.is_following(),
             is_block_under_way: self.pacemaker.is_awaiting_commit() || self.catch_up.is_behind(),
-            lacks_cuts: self.chain.get_blocks().last().is_some_and(is_pulled_whole),
+            lacks_cuts: self.chain.get_blocks().last().map_or(self.view.is_root_pulled, is_pulled_whole),
             is_own_lane_named: self.chain.get_blocks().any(is_named),
         };
         let checker = ItemChecker::new(&self.chain.ledger, self.storage.get_table(), self.now.unix_ms);

@@ -75,7 +75,7 @@ impl<S: Store> Replica<S> {
         let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
         Timing {
             now_us: self.now.monotonic_us,
-            round_trip_us: self.peers.get_quorum_distance_us(),
+            round_trip_us: self.peers.get_distance_us(),
             inbound_queue_us,
             outbound_queue_us,
             turn_delay_us: self.packets.get_turn_delay_us(),

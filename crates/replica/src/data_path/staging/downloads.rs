@@ -135,10 +135,16 @@ impl Staging {
         if !self.sources.record_fragment(sender, fragment.bytes.len()) {
             return None;
         }
+        self.fragment_us = timing.now_us;
         let round_trip_us =
             peers.get_distance_us(sender).min(MAX_SOURCE_DISTANCE_US).max(timing.round_trip_us);
         self.credits.record_fragment(sender, round_trip_us, timing.now_us);
         if fragment.is_last { None } else { self.grant_credit(sender, peers, timing.now_us) }
+    }
+
+    /// Returns when a download has last held a queue, which its credit does on any link that it fills.
+    pub fn get_held_us(&self) -> u64 {
+        self.fragment_us
     }
 
     /// Returns true if another download would only overflow this node's link. The rate of a download cannot tell

@@ -73,6 +73,8 @@ pub(crate) struct Staging {
     unroutable_since_us: Option<u64>,
     /// Until then a slow download is explained by this node's own link.
     downlink_full_until_us: u64,
+    /// When the last requested fragment has arrived.
+    fragment_us: u64,
     /// Until then every large batch is staged.
     recovery_end_us: u64,
     /// `None` while there is nothing to do.

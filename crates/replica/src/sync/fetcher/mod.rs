@@ -42,7 +42,7 @@ pub(crate) type Target = (u64, Hash);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct FetchTiming {
     pub now_us: u64,
-    /// The round trip to the median voter, without queues.
+    /// The round trip to the working quorum, without queues.
     pub distance_us: u64,
     /// The wait for a peer that sends nothing.
     pub timeout_us: u64,

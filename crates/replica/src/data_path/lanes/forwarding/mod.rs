@@ -197,6 +197,11 @@ impl Forwarding {
         result
     }
 
+    /// Returns when an upload has last held a queue.
+    pub fn find_held_us(&self) -> u64 {
+        self.uploads.find_held_us()
+    }
+
     /// Runs when a connection to `bank` opens or closes, which ends the requests in both directions.
     pub fn reset_peer(&mut self, bank: BankId) {
         self.uploads.remove_link(bank);

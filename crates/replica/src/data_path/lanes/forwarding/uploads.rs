@@ -8,6 +8,7 @@ use super::content::{CHUNK_BYTES, Content};
 use crate::{
     ChunkRequest, Chunks, ContentId, SizeClass,
     data_path::{
+        drain::Drain,
         lanes::sender::{LARGE_MESSAGES_PER_WINDOW, TARGET_QUEUE_US},
         timing::{LeastDelay, Timing},
         window::Window,
@@ -51,6 +52,7 @@ struct Link {
     uploads: VecDeque<Upload>,
     window: Window,
     least_delay: LeastDelay,
+    drain: Drain,
     /// The newest samples of the queue. Their minimum is its standing part, without the bursts of votes.
     queues_us: [u64; QUEUE_SAMPLE_COUNT],
     used_us: u64,
@@ -74,9 +76,19 @@ impl Link {
         if 2 * used_bytes >= self.window.get_size() {
             self.window.allow_growth(acknowledged_bytes);
         }
-        if used_bytes + CHUNK_BYTES as u64 > self.window.get_size() && self.queues_us[0] <= MAX_RAMP_QUEUE_US
+        if used_bytes + CHUNK_BYTES as u64 > self.window.get_size() {
+            self.window.mark_exhausted();
+            if self.queues_us[0] <= MAX_RAMP_QUEUE_US {
+                self.window.mark_full();
+            }
+        }
+        let find_held_us = || self.window.get_held_us();
+        if self
+            .drain
+            .record_delay(self.queues_us[0], find_held_us, timing.round_trip_us, timing.now_us)
+            .is_some()
         {
-            self.window.mark_full();
+            self.least_delay = LeastDelay::default();
         }
         // The requester can acknowledge early, but cannot hide a queue that most voters see.
         let queue_us = self.queues_us.into_iter().fold(u64::MAX, u64::min).max(timing.outbound_queue_us);
@@ -117,6 +129,11 @@ impl Uploads {
         self.links.is_empty()
     }
 
+    /// Returns when a window has last held a queue.
+    pub fn find_held_us(&self) -> u64 {
+        self.links.values().map(|link| link.window.get_held_us()).max().unwrap_or(0)
+    }
+
     /// Trees differ for each batch, so a new requester starts with the median window of the recent ones.
     fn choose_window(&self) -> Window {
         let mut windows = Vec::from_iter(self.links.values().map(|link| link.window));
@@ -137,6 +154,7 @@ impl Uploads {
                     uploads,
                     window,
                     least_delay: LeastDelay::default(),
+                    drain: Drain::default(),
                     queues_us: [0; QUEUE_SAMPLE_COUNT],
                     used_us: now_us,
                 },
