@@ -146,6 +146,8 @@ pub struct Cluster {
     /// The awaited protocol step, and the node that has taken it.
     pub(crate) trigger: Option<(Trigger, Option<NodeIndex>)>,
     pub(crate) digest: u64,
+    /// Within this time, progress must resume.
+    pub(crate) progress_timeout_us: u64,
     /// Recorded only for tail runs.
     pub(crate) timeline: Option<Timeline>,
     events: EventQueue,
@@ -172,6 +174,7 @@ impl Cluster {
             clients: Clients::default(),
             trigger: None,
             digest: 0,
+            progress_timeout_us: crate::PROGRESS_TIMEOUT_US,
             timeline: None,
             events: EventQueue::default(),
             rate_window: (0, 0),

@@ -39,7 +39,7 @@ define_marks! {
     SlowNode, BurstOfExcessLoad, ExcessLoadRefused, SustainedOverload,
     // Configurations
     HealingUnderLoad, LedgerTimeAhead, GeneratedStrategy, Twins, MoreLiarsThanFaultBound, KnownLossBeyondLimit, LostDiskBetweenTwins,
-    AtLeast31Voters, AtLeast151Voters,
+    AtLeast31Voters, AtLeast151Voters, UnequalSites, RoutesChanged, WideAreaLoad, ThousandsOfMembers,
 }
 
 /// The counters of `NodeStatus` that a campaign must see.

@@ -47,6 +47,9 @@ struct ScheduleArguments {
     /// Takes the cluster, its faulty voters and the mix of actions from this seed, to repeat a rare failure.
     #[arg(long)]
     plan_seed: Option<u64>,
+    /// Draws no unequal sites and no wide-area load, and 31 voters only rarely, as the regression tests do.
+    #[arg(long)]
+    no_wide_area: bool,
 }
 
 #[derive(Args)]
@@ -167,6 +170,7 @@ impl ScheduleArguments {
         ScheduleOptions {
             voter_count: self.voters,
             plan_seed: self.plan_seed,
+            has_wide_area: !self.no_wide_area,
             is_traced,
             ..ScheduleOptions::default()
         }

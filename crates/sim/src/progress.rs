@@ -13,8 +13,17 @@ use crate::{
 
 /// The "few seconds" within which progress must resume.
 pub const PROGRESS_TIMEOUT_US: u64 = 5 * SECOND_US;
+/// The view timeout at the longest one-way delay for which `PROGRESS_TIMEOUT_US` holds, which is 20 ms.
+const REFERENCE_VIEW_TIMEOUT_US: u64 = 310 * MILLISECOND_US;
 
 impl Cluster {
+    /// Allows as many view timeouts at the longest delay so far as `PROGRESS_TIMEOUT_US` does at 20 ms.
+    pub(crate) fn scale_progress_timeout(&mut self) {
+        let view_timeout_us = 150 * MILLISECOND_US + 8 * self.config.max_latency_us;
+        self.progress_timeout_us =
+            PROGRESS_TIMEOUT_US * view_timeout_us.max(REFERENCE_VIEW_TIMEOUT_US) / REFERENCE_VIEW_TIMEOUT_US;
+    }
+
     /// Returns the delays of one block, and the processor time of the slowest correct node.
     fn compute_block_time_us(&self) -> u64 {
         let ClusterConfig { settings, max_latency_us, signature_scheme, voter_count, .. } = &self.config;
@@ -74,7 +83,7 @@ impl Cluster {
 
     /// Waits until every operation has its response.
     pub fn wait_for_responses(&mut self) -> Result<(), Violation> {
-        self.wait_until_clear(PROGRESS_TIMEOUT_US, Self::find_unfinished_operation)
+        self.wait_until_clear(self.progress_timeout_us, Self::find_unfinished_operation)
     }
 
     /// Waits until every correct, running member holds the whole history, has emptied its queues,
@@ -106,7 +115,7 @@ impl Cluster {
         &mut self,
         is_current: impl Fn(&Checker, &NodeStatus) -> bool,
     ) -> Result<(), Violation> {
-        self.wait_until_clear(PROGRESS_TIMEOUT_US, |cluster| {
+        self.wait_until_clear(self.progress_timeout_us, |cluster| {
             let node = (0..cluster.nodes.len()).find(|&node| !cluster.has_converged(node, &is_current))?;
             Some(format!("node {node} has not converged: {}", cluster.describe_status(node)))
         })

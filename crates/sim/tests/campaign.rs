@@ -109,3 +109,14 @@ fn the_plans_of_rare_failures_keep_their_limits() {
 fn the_plans_of_rare_failures_keep_their_limits_in_120_runs() {
     require_passing_plans(120);
 }
+
+#[test]
+fn schedules_on_unequal_sites_keep_every_promise() {
+    let schedule = ScheduleOptions { has_wide_area: true, ..build_options() };
+    let options = CampaignOptions { seeds: 2_000..2_070, thread_count: 2, max_failure_count: 1, schedule };
+    let report = run_campaign(&options, |_, _| {});
+    assert_eq!(report.failures, []);
+    for mark in [Mark::UnequalSites, Mark::RoutesChanged, Mark::WideAreaLoad] {
+        assert!(report.coverage.get_count(mark) > 0, "no schedule reached {mark:?}");
+    }
+}

@@ -8,17 +8,19 @@ mod healing;
 mod members;
 mod plan;
 mod queue;
+mod routes;
 mod split;
 mod workload;
 
 use rand::{RngExt, SeedableRng};
 
 use crate::{
-    Cluster, Coverage, Disk, MILLISECOND_US, NodeIndex, Random, Trigger, Violation, trace::trace,
-    violation::catch_panic,
+    Cluster, Coverage, Disk, MILLISECOND_US, Mark, NodeIndex, Random, Trigger, Violation, WideAreaPlan,
+    trace::trace, violation::catch_panic,
 };
 use faults::{FAULTS, Repair};
 use plan::Plan;
+use routes::Routes;
 use workload::REQUESTS;
 
 const TRIGGERS: [Trigger; 9] = [
@@ -33,6 +35,11 @@ const TRIGGERS: [Trigger; 9] = [
     Trigger::SyncResponse,
 ];
 
+/// With `has_wide_area`, one seed in this many has 31 voters, has unequal sites, or is a wide-area load.
+const LARGE_CLUSTER_INTERVAL: u64 = 50;
+const UNEQUAL_SITES_INTERVAL: u64 = 7;
+const WIDE_AREA_LOAD_INTERVAL: u64 = 100;
+
 /// With the seed, these options determine a schedule.
 #[derive(Clone, Debug)]
 pub struct ScheduleOptions {
@@ -43,12 +50,22 @@ pub struct ScheduleOptions {
     pub plan_seed: Option<u64>,
     /// Real BLS signatures are too slow for more than a few schedules.
     pub allows_bls: bool,
+    /// Also draws unequal sites, changing routes, wide-area load, and 31 voters more often. Without it, a seed keeps
+    /// the plan with which a regression test has found its bug.
+    pub has_wide_area: bool,
     pub is_traced: bool,
 }
 
 impl Default for ScheduleOptions {
     fn default() -> Self {
-        Self { voter_count: None, max_voter_count: 151, plan_seed: None, allows_bls: true, is_traced: false }
+        Self {
+            voter_count: None,
+            max_voter_count: 151,
+            plan_seed: None,
+            allows_bls: true,
+            has_wide_area: false,
+            is_traced: false,
+        }
     }
 }
 
@@ -72,6 +89,7 @@ type WeightedAction = (Action, u32);
 struct Schedule {
     cluster: Cluster,
     plan: Plan,
+    routes: Option<Routes>,
     /// Replaces the generator once the mix of actions is drawn.
     run_seed: Option<u64>,
     control_requests: &'static [WeightedAction],
@@ -106,17 +124,24 @@ impl Schedule {
         let run_seed = options.plan_seed.map(|_| seed);
         let seed = options.plan_seed.unwrap_or(seed);
         let mut random = Random::seed_from_u64(seed);
-        let mut cluster = Cluster::new(plan::draw_config(&mut random, options), random.random());
+        let mut options = options.clone();
+        if options.has_wide_area && seed % LARGE_CLUSTER_INTERVAL == 1 {
+            options.voter_count.get_or_insert(options.max_voter_count.min(31));
+        }
+        let mut cluster = Cluster::new(plan::draw_config(&mut random, &options), random.random());
         trace!(cluster, "{:?}", cluster.config);
         let plan = Plan::draw(&mut cluster);
         trace!(cluster, "{:?}, dead nodes {:?}", plan.fault_model, plan.dead_nodes);
         cluster.draw_execution_delays(seed);
+        let has_routes = options.has_wide_area && seed % UNEQUAL_SITES_INTERVAL == 1;
+        let routes = has_routes.then(|| Routes::draw(&mut cluster, !seed));
         let is_in_genesis = |&node: &NodeIndex| cluster.nodes[node].bank_index < cluster.config.voter_count;
         Self {
             started_nodes: (0..cluster.nodes.len()).filter(is_in_genesis).collect(),
             cluster,
             control_requests: controls::list_control_requests(seed),
             plan,
+            routes,
             run_seed,
             repairs: Vec::new(),
             backups: Vec::new(),
@@ -143,6 +168,7 @@ impl Schedule {
             if self.plan.split_step == Some(step) {
                 self.split_twins()?;
             }
+            self.routes.iter_mut().for_each(|routes| routes.draw_change(&mut self.cluster));
             self.choose(&requests)(self)?;
             self.wait_for_next_step()?;
             if self.triggering_node.is_some() || self.draw_bool(fault_probability) {
@@ -182,39 +208,52 @@ impl Schedule {
         let node = self.choose_voter();
         self.cluster.checker.find_bank_index(self.cluster.find_status(node)?.leader)
     }
+}
 
-    fn build_report(mut self, violation: Option<Violation>) -> ScheduleReport {
-        let cluster = &mut self.cluster;
-        for node in 0..cluster.nodes.len() {
-            cluster
-                .find_status(node)
-                .into_iter()
-                .for_each(|status| cluster.checker.coverage.add_counters(status.counters));
-        }
-        cluster.checker.record_abandoned_blocks();
-        let history =
-            meridel_types::Hash::digest_value("meridel/simulation/1", cluster.checker.get_entries());
-        history.0.into_iter().for_each(|byte| cluster.add_to_digest(byte.into()));
-        ScheduleReport {
-            violation,
-            coverage: std::mem::take(&mut cluster.checker.coverage),
-            digest: cluster.digest,
-            event_count: cluster.get_event_count(),
-            simulated_us: cluster.now_us - cluster.config.uptime_us,
-            recovery_us: self.recovery_us,
-        }
+fn build_report(cluster: &mut Cluster, violation: Option<Violation>, recovery_us: u64) -> ScheduleReport {
+    for node in 0..cluster.nodes.len() {
+        cluster
+            .find_status(node)
+            .into_iter()
+            .for_each(|status| cluster.checker.coverage.add_counters(status.counters));
     }
+    cluster.checker.record_abandoned_blocks();
+    let history = meridel_types::Hash::digest_value("meridel/simulation/1", cluster.checker.get_entries());
+    history.0.into_iter().for_each(|byte| cluster.add_to_digest(byte.into()));
+    ScheduleReport {
+        violation,
+        coverage: std::mem::take(&mut cluster.checker.coverage),
+        digest: cluster.digest,
+        event_count: cluster.get_event_count(),
+        simulated_us: cluster.now_us - cluster.config.uptime_us,
+        recovery_us,
+    }
+}
+
+fn run_wide_area_load(seed: u64, options: &ScheduleOptions) -> ScheduleReport {
+    let plan =
+        WideAreaPlan { seed, ..WideAreaPlan::draw(options.plan_seed.unwrap_or(seed), options.voter_count) };
+    let mut cluster = plan.build_cluster();
+    cluster.config.is_traced |= options.is_traced;
+    cluster.checker.coverage.record(Mark::WideAreaLoad);
+    cluster.checker.coverage.record_if(plan.nodeless_member_count > 0, Mark::ThousandsOfMembers);
+    let result = plan.start_cluster(&mut cluster).and_then(|()| plan.check_throughput(&mut cluster));
+    build_report(&mut cluster, result.err(), 0)
 }
 
 /// Runs the schedule of `seed`. A panic is reported as a violation.
 pub fn run_schedule(seed: u64, options: &ScheduleOptions) -> ScheduleReport {
     let run = || {
+        if options.has_wide_area && options.plan_seed.unwrap_or(seed).is_multiple_of(WIDE_AREA_LOAD_INTERVAL)
+        {
+            return run_wide_area_load(seed, options);
+        }
         let mut schedule = Schedule::new(seed, options);
         let violation = schedule.run().err();
         if violation.is_some() {
             schedule.trace_statuses();
         }
-        schedule.build_report(violation)
+        build_report(&mut schedule.cluster, violation, schedule.recovery_us)
     };
     catch_panic(run).unwrap_or_else(|violation| ScheduleReport {
         violation: Some(violation),

@@ -15,6 +15,7 @@ use meridel_types::{Addresses, Item, MotionAction, testing::build_test_member};
 use crate::{
     Cluster, LoadOptions, LoadReport, MILLISECOND_US, Violation, get_bank, trace::trace, violation::require,
 };
+pub(crate) use plan::MAX_DELAY_MS;
 pub use plan::{Change, WideAreaPlan};
 
 const CHANGE_S: u64 = 3;

@@ -9,7 +9,7 @@ use crate::{NodeIndex, Random};
 use meridel_types::compute_default_fault_bound;
 
 /// One way, so that round trips reach 300 ms.
-const MAX_DELAY_MS: u64 = 150;
+pub(crate) const MAX_DELAY_MS: u64 = 150;
 
 /// What happens once under the load. The nodes are those of [`WideAreaPlan::faulty_nodes`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,9 +80,9 @@ impl WideAreaPlan {
         let voter_count = voter_count.unwrap_or(drawn_count);
         let fault_bound = usize::from(compute_default_fault_bound(voter_count));
         // With f remote voters, one near fault makes every quorum remote. With f + 1, every quorum is remote.
-        let remote_count = random.random_range(fault_bound..=fault_bound + 1);
+        let remote_count = fault_bound + choose(random, &[0, 0, 1]);
         let mut plan = Self::with_remote_site(voter_count, remote_count, 0);
-        let site_count = choose(random, &[2, 2, 3, 5]);
+        let site_count = choose(random, &[2, 2, 2, 3, 5]);
         if site_count > 2 {
             // Earlier sites are larger.
             plan.sites
