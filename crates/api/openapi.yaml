@@ -99,9 +99,9 @@ paths:
       summary: Tells whether the node's consistency proof links two history roots. The answer itself proves nothing.
       parameters:
         - { name: old_size, in: query, required: true, schema: { $ref: "#/components/schemas/Unsigned" } }
-        - { name: old_root, in: query, required: true, schema: { $ref: "#/components/schemas/Hash" } }
+        - { name: old_root, in: query, required: true, schema: { $ref: "#/components/schemas/Hex32" } }
         - { name: new_size, in: query, required: true, schema: { $ref: "#/components/schemas/Unsigned" } }
-        - { name: new_root, in: query, required: true, schema: { $ref: "#/components/schemas/Hash" } }
+        - { name: new_root, in: query, required: true, schema: { $ref: "#/components/schemas/Hex32" } }
       responses:
         "200":
           description: The result.

@@ -24,6 +24,10 @@ fn main() -> anyhow::Result<ExitCode> {
     let trials = vec![
         Trial::test("document_matches_real_responses", document_matches_real_responses),
         Trial::test("document_lists_every_enum_value", document_lists_every_enum_value),
+        Trial::test(
+            "every_reference_in_both_descriptions_resolves",
+            every_reference_in_both_descriptions_resolves,
+        ),
     ];
     Ok(libtest_mimic::run(&Arguments::from_args(), trials).exit_code())
 }
@@ -242,5 +246,18 @@ fn document_lists_every_enum_value() -> Result<(), libtest_mimic::Failed> {
         DismissalReason,
         NodePhase
     );
+    Ok(())
+}
+
+fn every_reference_in_both_descriptions_resolves() -> Result<(), libtest_mimic::Failed> {
+    for text in [include_str!("../openapi.yaml"), include_str!("../../gateway/openapi.yaml")] {
+        let document: Value = serde_yaml_ng::from_str(text).unwrap();
+        let serialized = document.to_string();
+        let pointers = Vec::from_iter(
+            serialized.split("\"$ref\":\"#").skip(1).filter_map(|rest| rest.split('"').next()),
+        );
+        assert!(!pointers.is_empty());
+        pointers.iter().for_each(|pointer| assert!(document.pointer(pointer).is_some(), "{pointer}"));
+    }
     Ok(())
 }
