@@ -65,3 +65,10 @@ fn bounds_the_lines_in_all_readings_of_quoted_cells() {
     assert_rejected(parse_xml(build_file(1_000)), Reason::Malformed, "\"a\"");
     assert_rejected(parse_xml(build_file(200_000)), Reason::TooLarge, "too many line breaks");
 }
+
+#[test]
+fn refuses_more_different_times_than_any_valid_message_has() {
+    let times = String::from_iter((0..100).map(|index| format!("<FrTm>09:00:00.{index:02}Z</FrTm>")));
+    let message = insert_elements("", &format!("<SttlmTmReq>{times}</SttlmTmReq>"));
+    assert_rejected(parse_xml(message), Reason::TooLarge, "100 different times");
+}
