@@ -28,4 +28,5 @@ A model tester's schedules for a gap in the history, a rolling loss of disks and
 
 ## Release 0.6.0
 
-`id_spelling`, `withdrawn_copy` and `false_withdrawal` are new, and so is the upgrade under load. All follow the documents alone, and `test_release_0_6_0.py` plants 17 violations of them.
+`id_spelling`, `withdrawn_copy` and `false_withdrawal` are new, and so are the queue's reserves and the upgrade under load. All follow the documents alone, and `test_release_0_6_0.py` plants 19 violations of them.
+As a control, a run of 25 s with 0.5.0 violates `withdrawn_copy` 47 times, and `id_spelling` 149 times if its record is judged as version 5.

@@ -31,6 +31,7 @@ MAX_WAITING_PER_DEBTOR, MAX_WAITING_COUNT, MAX_WAITING_AMOUNT, WAITING_PENALTY_B
     10**14,
     400,
 )
+MAX_WAITING_RESERVE, TOTAL_WAITING_RESERVE = 16, 8192
 MAX_DAILY_UNFREEZES = 8
 MAX_TIME_LEAD_MS = 130_000
 # The motions that end their epoch when they apply, by docs/membership.md#motions.

@@ -80,6 +80,26 @@ def build_copies(paid_id=None, copy_time=10, deleted_id="a", withdrawn_id="a", *
     return fields
 
 
+def build_full_queue(last_queued_count, version=5):
+    """Returns fields in which 32 of 33 members each try to queue 512 transfers, and the last one gets
+    `last_queued_count`.
+    """
+    banks = [PAYER, *(f"M{number:03}ZZT0" for number in range(32))]
+    genesis = {
+        **GENESIS,
+        "version": version,
+        "members": [{**GENESIS["members"][0], "bank": bank} for bank in banks],
+        "accounts": [{"bank": bank, "currency": "EUR", "balance": 0, "credit_limit": 0} for bank in banks],
+    }
+    bodies = [build_batch("a", "queued", debtor=bank, queue="normal") for bank in banks[1:]]
+    for body, queued_count in zip(bodies, [512] * 31 + [last_queued_count], strict=True):
+        body["batch"]["batch"]["batch"]["transfers"] *= 512
+        body["batch"]["result"]["executed"] = ["queued"] * queued_count + ["queue_full"] * (
+            512 - queued_count
+        )
+    return build_fields(*bodies, genesis=genesis)
+
+
 # Each example is (rule, correct fields, fields with a planted violation).
 EXAMPLES = [
     ("id_spelling", build_spellings(ledger_size=1), build_spellings()),
@@ -92,6 +112,8 @@ EXAMPLES = [
     ("id_spelling", {**build_spellings(), "genesis": OLD_GENESIS}, build_spellings()),
     ("id_spelling", build_upgrade(build_checked_batch("42", 1)), build_upgrade(build_checked_batch("42", 0))),
     ("id_spelling", build_upgrade(build_checked_batch("a", 0)), build_upgrade(build_checked_batch("0", 0))),
+    ("execution", build_full_queue(496), build_full_queue(497)),
+    ("execution", build_full_queue(512, version=4), build_full_queue(496, version=4)),
     ("membership", build_upgrade(), build_upgrade(epoch=0)),
     ("rules_version", build_upgrade(), build_upgrade(upgrade=None)),
     ("rules_version", build_upgrade(answers=build_read(1)), build_upgrade(answers=build_read(2))),

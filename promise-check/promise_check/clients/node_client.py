@@ -55,6 +55,8 @@ class NodeClient:
         self.recent_batches: collections.deque[JsonObject] = collections.deque(maxlen=20000)
         self.waiting_batches: collections.deque[tuple[str, int]] = collections.deque(maxlen=50)
         self.used_uetrs: list[str] = []
+        # The positions whose waiting transfers this client has tried to cancel.
+        self.cancelled_positions: set[int] = set()
 
         # Unless a comment says otherwise, `bytes` is a content hash.
         self.first_send_times: dict[bytes, float] = {}

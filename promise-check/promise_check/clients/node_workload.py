@@ -240,6 +240,7 @@ class Workload(NodeClient):
             debtor, position = self.waiting_batches.pop()
             debtor = self.choose_debtor(generator, debtor if generator.random() < 0.85 else None)
             self.operation_counts["queue_cancellation"] += 1
+            self.cancelled_positions.add(position)
             self.submit_batch(self.build_cancellation(debtor, cancelled_position=position), generator, 1)
 
     def send_cancellation_race(self, generator: random.Random) -> None:

@@ -271,7 +271,9 @@ class ScenarioClient:
             }
         )
 
-    def submit_library_copy(self, gateway: Gateway, message: JsonObject, generator: random.Random) -> None:
+    def submit_library_copy(
+        self, gateway: Gateway, message: JsonObject, generator: random.Random, batch_id: str | None = None
+    ) -> None:
         if self.can_use_other_client(gateway, generator):
             self.workload.operation_counts["library_copy"] += 1
             self.workload.submit_batch(
@@ -279,7 +281,7 @@ class ScenarioClient:
                     "version": 1,
                     "chain_id": self.cluster.chain_id,
                     "debtor": gateway.bank,
-                    "batch_id": message["report_id"],
+                    "batch_id": batch_id or message["report_id"],
                     "atomic": generator.random() < 0.5,
                     "date": format_day(message["created_ms"] // DAY_MS + generator.choice([0, 0, -1, 1])),
                     "transfers": message["transfers"],

@@ -118,6 +118,19 @@ class ScenarioWorkload(ScenarioClient):
         if generator.random() < 0.3 and not self.workload.is_stopped:
             self.repeat_request(gateway, generator.choice(messages), "POST", 500)
 
+    def run_withdrawn_leg(self, gateway: Gateway, generator: random.Random, template: JsonObject) -> None:
+        """Withdraws a held leg, and then sends it without its terms."""
+        leg = self.copy_message(gateway, template, **self.build_times(generator))
+        self.repeat_request(gateway, leg, "POST")
+        if self.repeat_request(gateway, leg, "DELETE")[0] != 200 or self.workload.is_stopped:
+            return
+        if generator.random() < 0.5:
+            self.submit_library_copy(gateway, leg, generator)
+        else:
+            self.repeat_request(
+                gateway, self.copy_message(gateway, leg, batch_id=leg["batch_id"], query={}), "POST", 500
+            )
+
     def run_trade(self, gateway: Gateway, generator: random.Random) -> None:
         gateways, currencies, trade_id = (
             [gateway, generator.choice(self.cluster.gateways)],
@@ -142,9 +155,8 @@ class ScenarioWorkload(ScenarioClient):
                     "receive_amount": amounts[1 - side],
                 },
             )
-            self.start_thread(
-                self.run_waiting_transfer, gateways[side], random.Random(generator.random()), leg
-            )
+            target = self.run_withdrawn_leg if generator.random() < 0.2 else self.run_waiting_transfer
+            self.start_thread(target, gateways[side], random.Random(generator.random()), leg)
 
     def run_copies(self, gateway: Gateway, generator: random.Random) -> None:
         """Sends one payment under several ids at once, through the gateway and `meridel submit`.
@@ -221,7 +233,16 @@ class ScenarioWorkload(ScenarioClient):
             self.repeat_request(gateway, message, "POST", generator.choice([0, 500]))
             time.sleep(generator.choice([0, 0.05, 0.5, 3]))
             if generator.random() < 0.3:
-                self.repeat_request(gateway, message, "DELETE")
+                status, report = self.repeat_request(gateway, message, "DELETE")
+                # A library's cancellation, which DELETE can report too, stops no copy in another spelling.
+                if (
+                    status == 200
+                    and len(messages) > 1
+                    and report["position"] not in self.workload.cancelled_positions
+                ):
+                    self.submit_library_copy(
+                        gateway, message, generator, generator.choice(messages)["batch_id"]
+                    )
 
     def run_delivery(self, gateway: Gateway, generator: random.Random) -> None:
         """Delivers a file, which only the creditor's gateway may read.

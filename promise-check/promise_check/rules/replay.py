@@ -106,7 +106,7 @@ class Replay:
             self.rules_version += 1
             self.closed_epoch = epoch if self.rules_version >= 4 else self.closed_epoch
             if self.rules_version == 5:
-                self.conditions.version_5_position = position
+                self.conditions.version_5_position, self.model.has_reserves = position, True
             return
         self.check_rule(
             epoch > self.closed_epoch or kind in ("motion", "proof"),
