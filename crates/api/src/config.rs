@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Context, ensure};
 use meridel_types::DAY_MS;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
+/// A transfer at this rate never times out. A client that trickles bytes cannot hold memory for long.
+pub(crate) const MIN_BYTES_PER_SECOND: u32 = 16 << 10;
 /// What a listener keeps under any limit on open files.
 const MIN_CONNECTION_COUNT: u64 = 16;
 
@@ -70,6 +73,11 @@ pub struct Limits {
     pub remote_thread_percent: u64,
     /// The rate of the responses to all other members. One gets half at most.
     pub remote_bytes_per_second: u64,
+}
+
+/// Returns the deadline of a transfer that has moved `byte_count` more bytes.
+pub(crate) fn extend_transfer_deadline(deadline: Instant, byte_count: usize, timeout: Duration) -> Instant {
+    (deadline + Duration::from_secs(byte_count as u64) / MIN_BYTES_PER_SECOND).min(Instant::now() + timeout)
 }
 
 impl Default for ApiConfig {

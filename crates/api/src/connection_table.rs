@@ -120,7 +120,10 @@ impl ConnectionTable {
     pub(crate) fn new(limits: Limits, budgets: Option<Arc<Budgets>>) -> Arc<Self> {
         Arc::new(Self {
             limits,
-            pool: MemoryPool::new(limits.max_total_bytes),
+            pool: MemoryPool::new(
+                limits.max_total_bytes,
+                budgets.as_ref().map_or(0, |budgets| budgets.fault_bound),
+            ),
             budgets,
             descriptors: Arc::new(Semaphore::new(limits.max_connections)),
             state: Mutex::default(),

@@ -36,6 +36,8 @@ use crate::{
 const MAX_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// A small batch, its path, and the certificate of 31 voters, in JSON.
 const USUAL_RECEIPT_BYTES: usize = 8 << 10;
+/// A signer is one bit of a BLS certificate, but one value of its JSON, and a client limits the values that it parses.
+const MAX_PAGE_SIGNER_COUNT: usize = 100_000;
 const DEFAULT_HISTORY_LIMIT: u32 = 100;
 /// With the stall threshold and the console's refresh interval, this shows a stall of an idle ledger within 10 s.
 const MAX_IDLE_MS: u64 = 1500;
@@ -185,7 +187,7 @@ impl Caller {
     ) -> HttpResult {
         let (kind, started_at) = (RequestKind::from(&request), Instant::now());
         let mut reservation = self.connection.permit.create_reservation();
-        reservation.try_grow(self.shared.response_sizes.estimate_bytes(&request))?;
+        let _slot = reservation.reserve_response(self.shared.response_sizes.estimate_bytes(&request))?;
         let (meter, timeout) = (self.connection.permit.get_meter(), self.shared.limits.get_request_timeout());
         let call = |request| call_node(&self.shared.commands, request, meter.as_ref(), timeout);
         let motion = MotionKey::from_request(&request);
@@ -220,7 +222,14 @@ fn convert_response(response: Response) -> HttpResult {
         }
         Response::Read(proof) => Json(proof).into_response(),
         Response::History(page) => Json(page).into_response(),
-        Response::EpochLinks(links) => Json(links).into_response(),
+        Response::EpochLinks(links) => {
+            let mut signer_count = 0;
+            let page = links.iter().take_while(|link| {
+                signer_count += link.certificate.votes.signers.count();
+                signer_count <= MAX_PAGE_SIGNER_COUNT
+            });
+            Json(Vec::from_iter(page)).into_response()
+        }
         Response::ConsistencyProof(proof) => Json(proof).into_response(),
         Response::NodeStatus(status) => Json(status).into_response(),
         Response::Flag(record) => Json(record).into_response(),

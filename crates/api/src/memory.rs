@@ -3,23 +3,34 @@
 //! A client may hold at most as many bytes as remain free. So k greedy clients hold 1/(k + 1) of
 //! the capacity each, and as much stays free for the others. Other members also have a fixed limit
 //! each, and leave a part of the capacity to the node's own bank.
+//!
+//! The ledger decides how large a response is, so no quota may refuse one for good. A response that is
+//! large for its client's limit takes a [`ResponseSlot`] instead, whatever its size.
 
 use std::sync::{
     Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use meridel_types::{Error, ErrorCode, api::MAX_REQUEST_BYTES};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Bounds the memory of a listener's slots: a node's largest response has under 64 MiB of JSON.
+const MAX_SLOT_COUNT: usize = 12;
+const MIN_SLOT_COUNT: usize = 2;
 
 #[derive(Debug)]
 pub(crate) struct MemoryPool {
     capacity: usize,
     used: AtomicUsize,
+    slots: Arc<Semaphore>,
 }
 
 impl MemoryPool {
-    pub(crate) fn new(capacity: usize) -> Arc<Self> {
-        Arc::new(Self { capacity, used: AtomicUsize::new(0) })
+    /// `fault_bound` clients leave a slot to another, up to `MAX_SLOT_COUNT`.
+    pub(crate) fn new(capacity: usize, fault_bound: u16) -> Arc<Self> {
+        let slot_count = (usize::from(fault_bound) + 1).clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT);
+        Arc::new(Self { capacity, used: AtomicUsize::new(0), slots: Arc::new(Semaphore::new(slot_count)) })
     }
 }
 
@@ -31,17 +42,43 @@ pub(crate) struct Quota {
     limit: usize,
     /// The part of the pool that this client must leave free.
     withheld_count: usize,
+    has_slot: AtomicBool,
 }
 
 impl Quota {
     pub(crate) fn new(pool: Arc<MemoryPool>) -> Arc<Self> {
-        Arc::new(Self { pool, used: AtomicUsize::new(0), limit: usize::MAX, withheld_count: 0 })
+        Self::with_limits(pool, usize::MAX, 0)
+    }
+
+    fn with_limits(pool: Arc<MemoryPool>, limit: usize, withheld_count: usize) -> Arc<Self> {
+        Arc::new(Self { pool, used: 0.into(), limit, withheld_count, has_slot: false.into() })
     }
 
     /// `fault_bound` + 1 members fit into half of the pool, unless that is too little for a large request.
     pub(crate) fn for_other_member(pool: Arc<MemoryPool>, fault_bound: u16) -> Arc<Self> {
         let limit = (pool.capacity / 2 / (usize::from(fault_bound) + 1)).max(2 * MAX_REQUEST_BYTES);
-        Arc::new(Self { withheld_count: pool.capacity / 4, pool, used: AtomicUsize::new(0), limit })
+        let withheld_count = pool.capacity / 4;
+        Self::with_limits(pool, limit, withheld_count)
+    }
+}
+
+/// Permits one response outside the quota and the pool until it is dropped. A client has one at most.
+#[derive(Debug)]
+pub(crate) struct ResponseSlot {
+    quota: Arc<Quota>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl ResponseSlot {
+    fn try_acquire(quota: &Arc<Quota>) -> Option<Self> {
+        let permit = Arc::clone(&quota.pool.slots).try_acquire_owned().ok()?;
+        (!quota.has_slot.swap(true, Relaxed)).then(|| Self { quota: Arc::clone(quota), _permit: permit })
+    }
+}
+
+impl Drop for ResponseSlot {
+    fn drop(&mut self) {
+        self.quota.has_slot.store(false, Relaxed);
     }
 }
 
@@ -59,7 +96,7 @@ impl Reservation {
     }
 
     pub(crate) fn has_capacity(&self, byte_count: usize) -> bool {
-        let Quota { pool, used, limit, withheld_count } = &*self.quota;
+        let Quota { pool, used, limit, withheld_count, .. } = &*self.quota;
         let free_count = pool.capacity.saturating_sub(pool.used.load(Relaxed) + withheld_count);
         self.byte_count + byte_count <= self.limit
             && used.load(Relaxed) + byte_count <= free_count.min(*limit)
@@ -72,6 +109,15 @@ impl Reservation {
         }
         self.grow(byte_count);
         Ok(())
+    }
+
+    /// Grows by a response of `byte_count` bytes, or returns a slot for it without growing. Above half of
+    /// the client's limit, a response might never fit beside the client's other requests.
+    pub(crate) fn reserve_response(&mut self, byte_count: usize) -> Result<Option<ResponseSlot>, Error> {
+        let Err(error) = self.try_grow(byte_count) else { return Ok(None) };
+        let Quota { pool, limit, withheld_count, .. } = &*self.quota;
+        let is_large = byte_count > self.limit.min(*limit).min(pool.capacity - withheld_count) / 2;
+        is_large.then(|| ResponseSlot::try_acquire(&self.quota)).flatten().map(Some).ok_or(error)
     }
 
     /// Counts bytes that cannot be refused.
@@ -100,7 +146,7 @@ mod tests {
 
     #[test]
     fn members_that_fill_their_quotas_in_turn_leave_room_for_the_others() {
-        let pool = MemoryPool::new(192 << 20);
+        let pool = MemoryPool::new(192 << 20, 7);
         let fill_quota = |quota| {
             let mut reservation = Reservation::new(quota, usize::MAX);
             while reservation.try_grow(1 << 20).is_ok() {}
@@ -113,8 +159,47 @@ mod tests {
     }
 
     #[test]
+    fn largest_response_fits_beside_greedy_members_under_every_fault_bound() {
+        let (limits, largest_bytes) = (crate::Limits::default(), 6 * meridel_types::MAX_MEMBER_LIST_BYTES);
+        for fault_bound in [0, 1, 7, 10, 11, 50, 1365] {
+            let pool = MemoryPool::new(limits.max_total_bytes, fault_bound);
+            let create_reservation = || {
+                let quota = Quota::for_other_member(Arc::clone(&pool), fault_bound);
+                Reservation::new(quota, limits.max_connection_bytes)
+            };
+            let take_all = |_| {
+                let mut reservation = create_reservation();
+                while reservation.try_grow(1 << 20).is_ok() {}
+                let slot = reservation.reserve_response(largest_bytes).unwrap();
+                assert!(slot.is_some() && reservation.reserve_response(largest_bytes).is_err());
+                (reservation, slot)
+            };
+            let _greedy: Vec<_> = (0..fault_bound.min(11)).map(take_all).collect();
+            let mut reservation = create_reservation();
+            reservation.try_grow(MAX_REQUEST_BYTES).unwrap();
+            for _ in 0..2 {
+                reservation.reserve_response(largest_bytes).unwrap();
+            }
+        }
+    }
+
+    #[test]
+    fn slots_are_bounded_and_only_for_large_responses() {
+        let pool = MemoryPool::new(192 << 20, 50);
+        let create_reservation =
+            || Reservation::new(Quota::for_other_member(Arc::clone(&pool), 50), usize::MAX);
+        let mut full = create_reservation();
+        full.grow(8 << 20);
+        assert!(full.reserve_response(4 << 20).is_err());
+        let slots: Vec<_> =
+            (0..100).filter_map(|_| create_reservation().reserve_response(9 << 20).ok()).collect();
+        assert_eq!(slots.len(), MAX_SLOT_COUNT);
+        assert!(create_reservation().reserve_response(8 << 20).unwrap().is_none());
+    }
+
+    #[test]
     fn greedy_clients_leave_room_for_another_client() {
-        let pool = MemoryPool::new(8_000);
+        let pool = MemoryPool::new(8_000, 0);
         let create_reservation = || Reservation::new(Quota::new(Arc::clone(&pool)), usize::MAX);
         let mut greedy: Vec<_> = (0..7).map(|_| create_reservation()).collect();
         for index in 0..7_000 {

@@ -28,11 +28,13 @@ from .formats import Member
 
 T = TypeVar("T")
 
-# The largest answer is a page of 256 KiB and one entry of 10,000 transfers: as JSON, under 13 MiB and
-# 300,000 values. The limits bound the time and the memory that a lying node can cost.
-# The largest resolution has 344,000 values, and 24 MB if each character of its texts needs an escape.
+# The limits bound the time and the memory that a lying node can cost, and exceed every legal answer.
+# The largest page has 256 KiB of entries and a full resolution, whose texts all need escapes.
 MAX_RESPONSE_BYTES = 28 << 20
-MAX_RESPONSE_VALUE_COUNT = 400_000
+# A list of 12 MiB, whose aliases all need escapes.
+MAX_MEMBER_RESPONSE_BYTES = 64 << 20
+# That page has about 420,000 values, and 10,000 members with 16 aliases each have 400,000.
+MAX_RESPONSE_VALUE_COUNT = 500_000
 _MAX_REFUSAL_BYTES = 64 << 10
 _READ_BYTES = 64 << 10
 # For TCP and TLS at one address of a name that has further ones.
@@ -121,10 +123,10 @@ def _check_pinned_key(connection: ssl.SSLSocket, node: Node) -> None:
         )
 
 
-def _read_body(response: http.client.HTTPResponse) -> bytes:
+def _read_body(response: http.client.HTTPResponse, max_bytes: int = MAX_RESPONSE_BYTES) -> bytes:
     """Stops just past the limit. `read(count)` would not, for a chunk with a negative size."""
     content, buffer = bytearray(), memoryview(bytearray(_READ_BYTES))
-    while len(content) <= MAX_RESPONSE_BYTES and (count := response.readinto(buffer)):
+    while len(content) <= max_bytes and (count := response.readinto(buffer)):
         content += buffer[:count]
     return bytes(content)
 
@@ -247,7 +249,7 @@ class Session:
                 self._socket.close()
             self._socket = None
 
-    def send_request(self, path: str, body: str | None = None) -> bytes:
+    def send_request(self, path: str, body: str | None = None, max_bytes: int = MAX_RESPONSE_BYTES) -> bytes:
         """POSTs `body`, or GETs if it is None. It follows no redirect and uses no proxy."""
         self.end_verification()
         headers = {"Host": self.node.address, "Content-Type": "application/json", "Connection": "close"}
@@ -259,16 +261,17 @@ class Session:
                 connection.sock = self.open_connection(stack)
                 connection.request("GET" if body is None else "POST", path, body, headers)
                 response = stack.enter_context(connection.getresponse())
-                content = _read_body(response)
+                content = _read_body(response, max_bytes)
         except (OSError, ValueError, http.client.HTTPException) as error:
             raise NodeError("unavailable", f"{self.node.address}: {error!r:.200}") from error
-        if len(content) > MAX_RESPONSE_BYTES:
-            raise NodeError("unavailable", f"the answer exceeds {MAX_RESPONSE_BYTES} bytes")
+        if len(content) > max_bytes:
+            raise NodeError("unavailable", f"the answer exceeds {max_bytes} bytes")
         if response.status != http.HTTPStatus.OK:
             raise _parse_refusal(response.status, content)
         self._begin_verification()
         return content
 
-    def fetch_value(self, annotation: type[T], path: str, body: str | None = None) -> T:
+    def fetch_value(self, annotation: type[T], path: str, body: str | None = None, max_bytes: int = MAX_RESPONSE_BYTES) -> T:
         """Returns the parsed, unverified answer to `send_request`."""
-        return parse_json(annotation, self.send_request(path, body), max_value_count=MAX_RESPONSE_VALUE_COUNT)
+        content = self.send_request(path, body, max_bytes)
+        return parse_json(annotation, content, max_value_count=MAX_RESPONSE_VALUE_COUNT)

@@ -23,7 +23,7 @@ use crate::{
     command::{QueueTicket, allocate_call_id, build_timeout_error, call_node},
     connection_table::ConnectionPermit,
     cost::{CALL_OVERHEAD_BYTES, STORAGE_RESPONSE_BYTES, admit_receipt},
-    memory::Reservation,
+    memory::{Reservation, ResponseSlot},
     metrics::{Interface, RequestKind},
     retry::{MotionKey, convert_search_error, is_ambiguous, resolve_retry},
 };
@@ -38,6 +38,8 @@ struct Call {
     kind: RequestKind,
     started_at: Instant,
     reserved_count: usize,
+    /// Set if `reserved_count` omits the response.
+    slot: Option<ResponseSlot>,
     /// Set while a storage query waits for its turn.
     deferred_request: Option<Box<Request>>,
     motion: Option<Box<MotionKey>>,
@@ -111,23 +113,27 @@ impl Calls {
         // A storage query reserves its response when it starts.
         let response_bytes =
             if kind.is_storage_query() { 0 } else { self.shared.response_sizes.estimate_bytes(&request) };
-        let reserved_count = length + CALL_OVERHEAD_BYTES + response_bytes;
+        let request_bytes = length + CALL_OVERHEAD_BYTES;
         let admission = if self.calls.len() < limit {
-            self.memory.try_grow(reserved_count)
+            self.reserve_call(request_bytes, response_bytes)
         } else {
             Err(ErrorCode::Overloaded.with(format!("{limit} requests of this stream are already in flight")))
         };
-        if let Err(error) = admission {
-            self.refuse_request(client_id, error);
-            return Ok(());
-        }
+        let slot = match admission {
+            Ok(slot) => slot,
+            Err(error) => {
+                self.refuse_request(client_id, error);
+                return Ok(());
+            }
+        };
         let call_id = allocate_call_id();
         let motion = MotionKey::from_request(&request).map(Box::new);
         let mut call = Call {
             client_id,
             kind,
             started_at: now,
-            reserved_count,
+            reserved_count: request_bytes + if slot.is_some() { 0 } else { response_bytes },
+            slot,
             deferred_request: None,
             motion,
             search: None,
@@ -141,6 +147,18 @@ impl Calls {
         self.calls.insert(call_id, call);
         self.call_ids.insert(client_id, call_id);
         Ok(())
+    }
+
+    fn reserve_call(
+        &mut self,
+        request_bytes: usize,
+        response_bytes: usize,
+    ) -> Result<Option<ResponseSlot>, Error> {
+        self.memory.try_grow(request_bytes)?;
+        if response_bytes == 0 {
+            return Ok(None);
+        }
+        self.memory.reserve_response(response_bytes).inspect_err(|_| self.memory.shrink(request_bytes))
     }
 
     pub(super) fn refuse_request(&mut self, client_id: u64, error: Error) {
@@ -198,7 +216,7 @@ impl Calls {
         }
         self.shared.metrics.observe_latency(Interface::Stream, call.kind, now - call.started_at);
         let may_refuse = call.kind != RequestKind::Submit;
-        self.output.push_response(call.client_id, response, may_refuse, &mut self.memory);
+        self.output.push_response(call.client_id, response, may_refuse, call.slot, &mut self.memory);
     }
 
     /// The call stays in flight, with its deadline and its reservation, until the search sends its response.

@@ -20,6 +20,7 @@ use crate::{
     Shared,
     access::{Credentials, Role, TokenDigest},
     command::build_shutdown_error,
+    config::extend_transfer_deadline,
     connection_table::ConnectionPermit,
     cost,
     listener::{Transport, wait_for_client_close},
@@ -64,7 +65,7 @@ pub(super) struct Connection {
     calls: Calls,
     responses: mpsc::UnboundedReceiver<(u64, Response)>,
     read_deadline: Option<Instant>,
-    /// The time by which the given number of bytes must be written.
+    /// The time by which the given number of bytes must be written. Each write extends it.
     write_deadline: Option<(Instant, usize)>,
 }
 
@@ -244,9 +245,12 @@ impl Connection {
     }
 
     fn record_write(&mut self, written_count: usize) {
-        self.calls.memory.shrink(written_count);
+        self.calls.output.release_memory(written_count, &mut self.calls.memory);
+        let timeout = self.shared.limits.get_transfer_timeout();
         self.write_deadline = self.write_deadline.and_then(|(deadline, due_count)| {
-            (due_count > written_count).then(|| (deadline, due_count - written_count))
+            (due_count > written_count).then(|| {
+                (extend_transfer_deadline(deadline, written_count, timeout), due_count - written_count)
+            })
         });
     }
 

@@ -1,6 +1,6 @@
 //! The input and output buffers of one stream.
 
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use meridel_types::{
     Certificate, Error, ErrorCode, Receipt,
@@ -9,7 +9,7 @@ use meridel_types::{
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::memory::Reservation;
+use crate::memory::{Reservation, ResponseSlot};
 
 const LENGTH_BYTES: usize = 4;
 /// The capacity that a buffer keeps. A larger frame needs a reservation.
@@ -92,6 +92,8 @@ pub(super) struct FrameWriter {
     offset: usize,
     needs_flush: bool,
     certificate: Option<Arc<Certificate>>,
+    /// The range of the unsent bytes that count against a slot instead of the reservation.
+    slot: Option<(Range<usize>, ResponseSlot)>,
 }
 
 impl FrameWriter {
@@ -112,12 +114,13 @@ impl FrameWriter {
     }
 
     /// Appends a response, or an error if it is too large. `may_refuse` also allows the error when
-    /// `memory` has no capacity.
+    /// `memory` has no capacity, unless the call has a `slot`.
     pub(super) fn push_response(
         &mut self,
         id: u64,
         response: Response,
         may_refuse: bool,
+        slot: Option<ResponseSlot>,
         memory: &mut Reservation,
     ) {
         let start = self.buffer.len();
@@ -138,7 +141,12 @@ impl FrameWriter {
             let message = format!("the response has {frame_length} bytes; the limit is {MAX_RESPONSE_BYTES}");
             Err(ErrorCode::TooLarge.with(message))
         } else if may_refuse {
-            memory.try_grow(byte_count)
+            let slot = match slot {
+                Some(slot) => Ok(memory.try_grow(byte_count).is_err().then_some(slot)),
+                None => memory.reserve_response(byte_count),
+            };
+            let range = start - self.offset..self.get_unsent_count();
+            slot.map(|slot| self.slot = slot.map(|slot| (range, slot)).or(self.slot.take()))
         } else {
             memory.grow(byte_count);
             Ok(())
@@ -151,6 +159,18 @@ impl FrameWriter {
                 self.push_error(id, error, memory);
             }
         }
+    }
+
+    /// Releases what the `written_count` bytes of the last write have held.
+    pub(super) fn release_memory(&mut self, written_count: usize, memory: &mut Reservation) {
+        let mut slot_count = 0;
+        if let Some((range, _)) = &mut self.slot {
+            let unsent = range.start.saturating_sub(written_count)..range.end.saturating_sub(written_count);
+            slot_count = range.len() - unsent.len();
+            *range = unsent;
+        }
+        self.slot.take_if(|(range, _)| range.end == 0);
+        memory.shrink(written_count - slot_count);
     }
 
     /// Writes or flushes once, and returns the number of bytes written. Safe to cancel.

@@ -15,12 +15,14 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
 use super::{ConnectionInfo, HttpError};
-use crate::memory::Reservation;
+use crate::{
+    config::MIN_BYTES_PER_SECOND,
+    config::extend_transfer_deadline,
+    memory::{Reservation, ResponseSlot},
+};
 
 /// A response up to this size fits the socket's buffer and is not counted.
 const SMALL_RESPONSE_BYTES: u64 = 64 << 10;
-/// A body that arrives at this rate never times out. A client that trickles bytes cannot hold memory for long.
-const MIN_BYTES_PER_SECOND: u32 = 16 << 10;
 
 /// A complete body of at most `MAX_BYTES`. It counts against the quota until it is dropped.
 pub struct LimitedBody<const MAX_BYTES: usize>(pub Bytes);
@@ -28,6 +30,7 @@ pub struct LimitedBody<const MAX_BYTES: usize>(pub Bytes);
 struct ReservedBytes {
     bytes: Bytes,
     _reservation: Reservation,
+    _slot: Option<ResponseSlot>,
 }
 
 impl AsRef<[u8]> for ReservedBytes {
@@ -45,7 +48,7 @@ impl<S: Sync, const MAX_BYTES: usize> FromRequest<S> for LimitedBody<MAX_BYTES> 
         let bytes =
             collect_body(request.into_body(), MAX_BYTES, limits.get_transfer_timeout(), &mut reservation)
                 .await?;
-        Ok(Self(Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation })))
+        Ok(Self(Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation, _slot: None })))
     }
 }
 
@@ -70,8 +73,7 @@ async fn collect_body(
         if let Some(chunk) = frame.data_ref() {
             reservation.try_grow(chunk.len())?;
             bytes.extend_from_slice(chunk);
-            let earned = Duration::from_secs(chunk.len() as u64) / MIN_BYTES_PER_SECOND;
-            deadline = (deadline + earned).min(Instant::now() + timeout);
+            deadline = extend_transfer_deadline(deadline, chunk.len(), timeout);
         }
     }
 }
@@ -95,16 +97,17 @@ pub(super) async fn reserve_response(
         return Ok(response);
     };
     let mut reservation = connection.permit.create_reservation();
-    if method == Method::GET {
-        reservation.try_grow(length as usize)?;
+    let slot = if method == Method::GET {
+        reservation.reserve_response(length as usize)?
     } else {
         reservation.grow(length as usize);
-    }
+        None
+    };
     let (parts, body) = response.into_parts();
     let bytes =
         body.collect().await.map_err(|error| ErrorCode::Unavailable.with(error.to_string()))?.to_bytes();
     Ok(Response::from_parts(
         parts,
-        Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation }).into(),
+        Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation, _slot: slot }).into(),
     ))
 }

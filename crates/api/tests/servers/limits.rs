@@ -14,7 +14,7 @@ use crate::{fixture::*, stream::encode_requests};
 const HOUR_MS: u64 = 3_600_000;
 const HISTORY: Request = Request::GetHistory { position: 0, limit: 1 };
 
-async fn start_tls_api(configure: impl FnOnce(&mut ApiConfig)) -> TestApi {
+pub async fn start_tls_api(configure: impl FnOnce(&mut ApiConfig)) -> TestApi {
     TestApi::start(|config| {
         config.protect_loopback = Some(true);
         configure(config);
@@ -23,7 +23,7 @@ async fn start_tls_api(configure: impl FnOnce(&mut ApiConfig)) -> TestApi {
 }
 
 /// Bank 0 is the node's own. The stream has been served once, so the node knows its member.
-async fn open_member_stream(api: &mut TestApi, bank_index: usize) -> Stream {
+pub async fn open_member_stream(api: &mut TestApi, bank_index: usize) -> Stream {
     let key = &api.consortium.secrets[bank_index].access_key;
     let mut stream = Stream::open(api.connect_tls(api.handle.stream_address, Some(key)).await).await;
     assert_served(api, &mut stream).await;

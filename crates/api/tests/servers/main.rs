@@ -5,6 +5,7 @@ mod certificates;
 mod fixture;
 mod http;
 mod large_receipts;
+mod large_responses;
 mod limits;
 mod queue;
 mod retries;

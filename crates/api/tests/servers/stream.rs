@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    ErrorCode, Hash, Item,
+    ErrorCode, Hash, Item, Nonce, ReadQuery,
     api::{ClientFrame, MAX_REQUEST_BYTES, Request, Response, STREAM_PREAMBLE, ServerFrame},
     decode,
 };
@@ -135,9 +135,18 @@ async fn requests_past_a_limit_are_refused_and_the_stream_goes_on() {
     assert_eq!(stream.receive_error().await, (2, ErrorCode::Overloaded));
 
     let large_response = Response::ConsistencyProof(vec![Hash::ZERO; 10_000]);
-    api.receive_call().await.2.send(large_response);
+    let (first_call, _second_call) = (api.receive_call().await, api.receive_call().await);
+    // A read of a full queue exceeds the limit too, and holds its slot until the node answers.
+    let bank = Some(api.consortium.secrets[0].bank);
+    let read = Request::Read(ReadQuery { include_queue: true, ..ReadQuery::new(Nonce([0; 16]), bank) });
+    let mut slot_holders = Vec::new();
+    for _ in 0..2 {
+        let mut other = api.open_stream().await;
+        other.send_request(0, read.clone()).await;
+        slot_holders.push((other, api.receive_call().await));
+    }
+    first_call.2.send(large_response);
     assert_eq!(stream.receive_error().await, (0, ErrorCode::Overloaded));
-    let _second_call = api.receive_call().await;
     stream.send_request(3, STATUS).await;
     assert_eq!(api.refuse_calls_during(stream.receive_error()).await, (3, ErrorCode::NotFound));
 }
