@@ -83,6 +83,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [The client API beside the replica](client-api.md)
 - [The verifying client](client.md)
+- [Large downloads](large-downloads.md)
 - [A bank whose own node is slow](slow-entry-node.md)
 - [What one client can take of a node](client-limits.md)
 - [The Python client](python-client.md)

@@ -23,12 +23,12 @@ def test_a_withheld_or_old_receipt_of_the_id_hides_no_settled_batch(tmp_path, mo
         assert [client.submit_batch(batch).position for batch in batches] == [0, 2]
         first, send_request = client.find_receipt("1001"), transport.Session.send_request
 
-        def send_to_liar(session, path, body=None):
+        def send_to_liar(session, path, body, max_bytes):
             if path.startswith("/v1/receipts?"):
                 raise errors.NodeError("not_found", "withheld")
             if body:
                 path = f"/v1/receipts/{1 + list(map(meridel.format_json, batches)).index(body)}"
-            return send_request(session, path)
+            return send_request(session, path, None, max_bytes)
 
         monkeypatch.setattr(transport.Session, "send_request", send_to_liar)
         assert [client.submit_batch(batch).position for batch in batches] == [0, 2]

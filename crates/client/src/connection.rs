@@ -19,10 +19,16 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::NodeFailure;
+use crate::{
+    NodeFailure,
+    download::{CURRENT_CALL, CallId, Download, MIN_DOWNLOAD_BYTES},
+};
 
 /// A node that stops reading costs at most about twice this much memory.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
+/// The tag of a frame, and the request id of a response or a receipt.
+const FRAME_HEAD_BYTES: usize = 9;
+const CERTIFICATE_TAG: u8 = 1;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// An idle connection is pinged this often, which also keeps it in the tables of NATs and proxies.
 const KEEPALIVE_INTERVAL_S: usize = 15;
@@ -48,10 +54,26 @@ pub(crate) enum Liveness {
     Silent,
 }
 
+struct Waiter {
+    sender: oneshot::Sender<Response>,
+    call_id: Option<CallId>,
+}
+
+/// A page of the history whose caller stopped waiting while it arrived. The next call for it continues the download.
+struct RetainedPage {
+    id: u64,
+    position: u64,
+    limit: u32,
+    receiver: oneshot::Receiver<Response>,
+}
+
 #[derive(Default)]
 struct State {
     unsent: Vec<u8>,
-    waiters: HashMap<u64, oneshot::Sender<Response>>,
+    waiters: HashMap<u64, Waiter>,
+    /// The large response that is arriving, with its request id.
+    download: Option<(u64, Download)>,
+    retained_page: Option<RetainedPage>,
     next_id: u64,
     close_reason: Option<String>,
     /// Set once the socket is open, and kept when it closes.
@@ -64,6 +86,20 @@ struct State {
 }
 
 impl State {
+    fn retain_page(&mut self, id: u64, position: u64, limit: u32) {
+        let (sender, receiver) = oneshot::channel();
+        self.waiters.insert(id, Waiter { sender, call_id: None });
+        self.retained_page = Some(RetainedPage { id, position, limit, receiver });
+    }
+
+    fn resume_page(&mut self, position: u64, limit: u32) -> Option<(u64, oneshot::Receiver<Response>)> {
+        let page = self.retained_page.take_if(|page| page.position == position && page.limit <= limit)?;
+        if let Some(waiter) = self.waiters.get_mut(&page.id) {
+            waiter.call_id = CURRENT_CALL.try_get().ok();
+        }
+        Some((page.id, page.receiver))
+    }
+
     fn push_request(&mut self, request: Request) -> u64 {
         let id = self.next_id;
         self.next_id += 1;
@@ -86,16 +122,24 @@ pub(crate) struct Connection {
     has_unsent: Notify,
 }
 
-/// Cancels a request whose caller stops waiting.
+/// Cancels a request whose caller stops waiting, unless its page is arriving.
 struct CancelGuard<'a> {
     connection: &'a Connection,
+    request: &'a Request,
     id: u64,
 }
 
 impl Drop for CancelGuard<'_> {
     fn drop(&mut self) {
         let mut state = self.connection.lock_state();
-        if state.waiters.remove(&self.id).is_some() {
+        if state.waiters.remove(&self.id).is_none() {
+            return;
+        }
+        if let Request::GetHistory { position, limit } = *self.request
+            && state.download.is_some_and(|(id, download)| id == self.id && download.is_progressing())
+        {
+            state.retain_page(self.id, position, limit);
+        } else {
             state.push_frame(&ClientFrame::Cancel { id: self.id });
             self.connection.has_unsent.notify_one();
         }
@@ -122,13 +166,21 @@ impl Connection {
     }
 
     pub async fn call(&self, request: &Request) -> Result<Response, NodeFailure> {
-        let (sender, receiver) = oneshot::channel();
-        let guard = CancelGuard { connection: self, id: self.enqueue(request, sender)? };
+        let (id, receiver) = if let Request::GetHistory { position, limit } = *request
+            && let Some(page) = self.lock_state().resume_page(position, limit)
+        {
+            page
+        } else {
+            let (sender, receiver) = oneshot::channel();
+            (self.enqueue(request, sender)?, receiver)
+        };
+        let guard = CancelGuard { connection: self, request, id };
         let response = receiver.await;
         std::mem::forget(guard);
         response.map_err(|_| {
             let state = self.lock_state();
-            let reason = state.close_reason.clone().unwrap_or_default();
+            // On an open connection, only `abandon_download` drops a waiter.
+            let Some(reason) = state.close_reason.clone() else { return NodeFailure::Timeout };
             if state.has_opened { NodeFailure::Connection(reason) } else { NodeFailure::Unreachable(reason) }
         })
     }
@@ -145,12 +197,30 @@ impl Connection {
         let id = state.push_request(request.clone());
         let earlier_bytes = if is_first { 0 } else { state.largest_request_bytes };
         state.largest_request_bytes = earlier_bytes.max(state.unsent.len() - unsent_bytes);
-        state.waiters.insert(id, sender);
+        state.waiters.insert(id, Waiter { sender, call_id: CURRENT_CALL.try_get().ok() });
         drop(state);
         if unsent_bytes == 0 {
             self.has_unsent.notify_one();
         }
         Ok(id)
+    }
+
+    /// Returns the progress of the large response to `call_id`, if one is arriving.
+    pub fn measure_download(&self, call_id: CallId, now: Instant) -> Option<Download> {
+        let State { download, waiters, .. } = &mut *self.lock_state();
+        let (id, download) = download.as_mut()?;
+        download.update_rate(now);
+        (waiters.get(id)?.call_id == Some(call_id)).then_some(*download)
+    }
+
+    /// Fails the request of `call_id` whose large response is arriving.
+    pub fn abandon_download(&self, call_id: CallId) {
+        let State { download, waiters, .. } = &mut *self.lock_state();
+        if let Some((id, _)) = download
+            && waiters.get(id).is_some_and(|waiter| waiter.call_id == Some(call_id))
+        {
+            waiters.remove(id);
+        }
     }
 
     /// Sends a ping if nothing has arrived for `interval`. The ping times out after twice that.
@@ -253,10 +323,41 @@ impl Connection {
                     "a frame of {length} bytes exceeds {MAX_RESPONSE_BYTES}"
                 )));
             }
+            if length >= MIN_DOWNLOAD_BYTES {
+                self.download_frame(&mut reader, &mut buffer, length).await?;
+            }
             self.fill_buffer(&mut reader, &mut buffer, length).await?;
             self.handle_frame(decode(&buffer[..length]).map_err(io::Error::other)?, &mut certificate)?;
             buffer.advance(length);
         }
+    }
+
+    /// Records the progress of a large frame. Only closing the connection stops one that no call awaits.
+    async fn download_frame(
+        &self,
+        reader: &mut (impl AsyncRead + Unpin),
+        buffer: &mut BytesMut,
+        length: usize,
+    ) -> io::Result<()> {
+        self.fill_buffer(reader, buffer, FRAME_HEAD_BYTES).await?;
+        if buffer[0] == CERTIFICATE_TAG {
+            return Ok(());
+        }
+        let id = (&buffer[1..]).get_u64_le();
+        while let Some(remaining_bytes @ 1..) = length.checked_sub(buffer.len()) {
+            {
+                let (now, State { download, waiters, .. }) = (Instant::now(), &mut *self.lock_state());
+                let (_, download) = download.get_or_insert((id, Download::new(now, remaining_bytes)));
+                download.remaining_bytes = remaining_bytes;
+                download.update_rate(now);
+                if waiters.is_empty() && download.is_far_from_end() {
+                    return Err(io::Error::other("closed to end a large response that no call awaits"));
+                }
+            }
+            self.fill_buffer(reader, buffer, buffer.len() + 1).await?;
+        }
+        self.lock_state().download = None;
+        Ok(())
     }
 
     fn handle_frame(&self, frame: ServerFrame, current: &mut Option<Arc<Certificate>>) -> io::Result<()> {
@@ -283,7 +384,7 @@ impl Connection {
         let waiter = self.lock_state().waiters.remove(&id);
         if let Some(waiter) = waiter {
             // The caller may have stopped waiting in the meantime.
-            let _ = waiter.send(response);
+            let _ = waiter.sender.send(response);
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use crate::{
     Client, ClientError, NodeFailure,
     chain_table::{ChainLink, Route},
     connection::Liveness,
+    download::{CURRENT_CALL, CallId, Download, RATE_INTERVAL},
     entry_routing::Detour,
     failover_window::{Admission, FailoverPermit, FailoverWindow},
     hedging::{CallKind, HedgeTimer},
@@ -27,6 +28,8 @@ pub(crate) const TICKS_PER_DELAY: u32 = 8;
 struct NodeAttempts {
     index: usize,
     is_waiting: bool,
+    /// Set once the call has abandoned the response, so that the failure starts no other attempt.
+    is_superseded: bool,
     attempt_time: Instant,
     failure: NodeFailure,
     failure_time: Instant,
@@ -195,6 +198,23 @@ impl Schedule<'_> {
             .unwrap_or(tick)
     }
 
+    /// Returns whether a large response makes progress, and the slots of the attempts whose response another supersedes.
+    fn compare_downloads(&self, call_id: CallId, now: Instant) -> (bool, Vec<usize>) {
+        let awaited = self.attempts.iter().enumerate().filter(|(_, attempts)| attempts.is_waiting);
+        let downloads: Vec<(usize, Download)> = awaited
+            .filter_map(|(slot, attempts)| {
+                Some((slot, self.nodes[attempts.index].measure_download(call_id, now)?))
+            })
+            .collect();
+        let superseded = downloads
+            .iter()
+            .filter(|(_, download)| downloads.iter().any(|(_, other)| other.supersedes(download)));
+        (
+            downloads.iter().any(|(_, download)| download.is_progressing()),
+            superseded.map(|(slot, _)| *slot).collect(),
+        )
+    }
+
     /// Picks `index`, else the next untried node, else the one that failed longest ago.
     fn start_attempt(&mut self, index: Option<usize>, now: Instant) -> Option<(usize, Arc<Node>)> {
         let slot = if let Some(index) = index.or_else(|| self.list_untried_indexes().next()) {
@@ -202,6 +222,7 @@ impl Schedule<'_> {
                 self.attempts.push(NodeAttempts {
                     index,
                     is_waiting: false,
+                    is_superseded: false,
                     attempt_time: now,
                     failure: NodeFailure::Timeout,
                     failure_time: now,
@@ -213,7 +234,7 @@ impl Schedule<'_> {
             idle.min_by_key(|(_, attempts)| attempts.failure_time)?.0
         };
         let attempts = &mut self.attempts[slot];
-        (attempts.is_waiting, attempts.attempt_time) = (true, now);
+        (attempts.is_waiting, attempts.is_superseded, attempts.attempt_time) = (true, false, now);
         Some((slot, Arc::clone(&self.nodes[attempts.index])))
     }
 
@@ -255,7 +276,8 @@ impl Schedule<'_> {
 impl Client {
     /// Runs `attempt` on the entry node. It adds the next node at once when an attempt fails, when
     /// the awaited nodes are silent, and when [`HedgeTimer`] says so. `attempt` includes the
-    /// verification, so a node that stalls it delays no other node's answer.
+    /// verification, so a node that stalls it delays no other node's answer. While a large response
+    /// arrives, it adds nodes at the longest interval, and ends the attempts whose copy is behind.
     ///
     /// A batch that a responsive node delays or refuses as overloaded needs a permit of the
     /// [`FailoverWindow`] to go further. If no node holds it, congestion ends the call with that refusal.
@@ -310,7 +332,7 @@ impl Client {
         };
         let window = matches!(kind, CallKind::Batch).then_some(&self.inner.failover_window);
         let mut gate = Gate { window, permit: None, is_congested: false, is_chain_head: false };
-        let (mut last_attempt_time, mut was_following) = (now, false);
+        let (mut last_attempt_time, mut was_following, call_id) = (now, false, CallId::allocate());
         loop {
             let delay = hedging.compute_call_delay(self.timeout);
             let tick = delay / TICKS_PER_DELAY;
@@ -325,6 +347,12 @@ impl Client {
                 timer = HedgeTimer::new(hedging, now);
                 gate.permit.take_if(|_| is_following);
                 (tick_time, retry_time) = (now + tick, (!is_following && running.is_empty()).then_some(now));
+            }
+            let (is_downloading, superseded_slots) = schedule.compare_downloads(call_id, now);
+            for slot in superseded_slots {
+                let node = &schedule.nodes[schedule.attempts[slot].index];
+                node.abandon_download(call_id);
+                schedule.attempts[slot].is_superseded = true;
             }
             if schedule.attempts.is_empty() {
                 (started, retry_time) = (schedule.start_attempt(None, now), None);
@@ -354,6 +382,13 @@ impl Client {
                 retry_time = Some(tick_time);
             } else if retry_time.take_if(|time| now >= *time).is_some() || (is_forced && gate.try_open(now)) {
                 started = schedule.start_attempt(gate.take_node_index(&schedule), now);
+            } else if now >= tick_time && is_downloading {
+                if timer.is_hedge_overdue(now, delay) && gate.try_open(now) {
+                    let fallback_index =
+                        hedging.get_fallback_node().and_then(|bank| schedule.find_untried_index(bank));
+                    started = schedule.start_attempt(gate.take_node_index(&schedule).or(fallback_index), now);
+                }
+                tick_time = now + tick.min(RATE_INTERVAL / 4);
             } else if now >= tick_time {
                 let fallback_index =
                     hedging.get_fallback_node().and_then(|bank| schedule.find_untried_index(bank));
@@ -382,7 +417,7 @@ impl Client {
                     if is_following || node.was_silent() { now } else { schedule.find_check_time(now, tick) };
                 let bank = node.get_bank();
                 link.iter().for_each(|link| link.update_route(|route| route.attempts.push((bank, now))));
-                running.push(async move { (slot, bank, attempt(node).await) });
+                running.push(async move { (slot, bank, CURRENT_CALL.scope(call_id, attempt(node)).await) });
             }
             // A call that is overdue without a permit asks again at its next tick.
             let forced_time = Some(find_forced_time(&schedule))
@@ -393,6 +428,9 @@ impl Client {
                 biased;
                 Some((slot, bank, result)) = running.next() => match result {
                     Ok(answer) => {
+                        if !running.is_empty() {
+                            schedule.attempts.iter().for_each(|attempts| schedule.nodes[attempts.index].abandon_download(call_id));
+                        }
                         gate.record_answer((slot > 0).then(|| schedule.attempts[slot].index), last_attempt_time);
                         link.iter().for_each(|link| link.update_route(|route| route.answering_node = Some(bank)));
                         let attempt_time = schedule.attempts[slot].attempt_time;
@@ -424,6 +462,7 @@ impl Client {
                                 return Err(schedule.into_overload_error(overload));
                             }
                         }
+                        let delay = delay.filter(|_| running.is_empty() || !schedule.attempts[slot].is_superseded);
                         retry_time = retry_time.or(delay.map(|delay| now + delay));
                     }
                 },

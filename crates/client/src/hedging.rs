@@ -155,9 +155,14 @@ impl<'a> HedgeTimer<'a> {
     pub fn is_hedge_due(&mut self, now: Instant, delay: Duration, has_cause: bool) -> bool {
         now >= self.compute_due_time(delay)
             && (has_cause
-                || now >= self.attempt_time + delay * MAX_INTERVAL
+                || self.is_hedge_overdue(now, delay)
                 || self.hedging.has_answer_after(self.attempt_time + delay / 2)
                 || self.try_become_probe())
+    }
+
+    /// Returns true if the call should ask one more node without any evidence against the awaited ones.
+    pub fn is_hedge_overdue(&self, now: Instant, delay: Duration) -> bool {
+        now >= self.attempt_time + delay * MAX_INTERVAL
     }
 
     pub fn count_hedge(&mut self) {

@@ -11,7 +11,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
     BankId, Decision, Entry, EntryBody, Genesis, Hash, KeyRole, Member, MemberRecord, MemberStatus,
-    MotionAction, ProvenKey,
+    MotionAction, Nonce, ProvenKey, ReadQuery,
     api::{Request, Response},
 };
 
@@ -207,8 +207,10 @@ impl Client {
         let (client, discovery_client) = (self.clone(), discovery_client.cloned());
         tokio::spawn(async move {
             client.run_member_list(|shared| drop(shared.reload_file())).await;
+            // A shared update of the list may be waiting for the very nodes that this read finds.
+            let query = ReadQuery { include_members: true, ..ReadQuery::new(Nonce::generate(), None) };
             if let Some(discovery_client) = discovery_client
-                && let Err(error) = discovery_client.with_timeout(DISCOVERY_TIMEOUT).get_members().await
+                && let Err(error) = discovery_client.with_timeout(DISCOVERY_TIMEOUT).run_read(query).await
             {
                 tracing::debug!("cannot read the member list from the other members: {error}");
             }

@@ -29,6 +29,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use crate::{
     NodeFailure,
     connection::{Connection, Liveness},
+    download::{CallId, Download},
 };
 
 /// For the name lookup, TCP and TLS together.
@@ -125,6 +126,18 @@ impl Node {
     /// See [`Connection::compute_check_delay`].
     pub fn compute_check_delay(&self, now: Instant, interval: Duration) -> Duration {
         self.get_connection().compute_check_delay(now, interval)
+    }
+
+    /// See [`Connection::measure_download`].
+    pub fn measure_download(&self, call_id: CallId, now: Instant) -> Option<Download> {
+        self.open.lock().expect("no holder panics").as_ref()?.connection.measure_download(call_id, now)
+    }
+
+    /// See [`Connection::abandon_download`].
+    pub fn abandon_download(&self, call_id: CallId) {
+        if let Some(open) = &*self.open.lock().expect("no holder panics") {
+            open.connection.abandon_download(call_id);
+        }
     }
 
     /// Returns the result of the last check.

@@ -106,7 +106,12 @@ impl Client {
         bank: Option<BankId>,
         include_members: bool,
     ) -> Result<VerifiedRead, ClientError> {
-        self.run_read(ReadQuery { include_members, ..ReadQuery::new(Nonce::generate(), bank) }).await
+        let query = ReadQuery { include_members, ..ReadQuery::new(Nonce::generate(), bank) };
+        if include_members {
+            Box::pin(self.read_with_members(query)).await
+        } else {
+            self.run_read(query).await
+        }
     }
 
     /// Reads the ledger state, with the accounts and the waiting transfers of `bank`.
@@ -115,7 +120,7 @@ impl Client {
             .await
     }
 
-    async fn run_read(&self, query: ReadQuery) -> Result<VerifiedRead, ClientError> {
+    pub(crate) async fn run_read(&self, query: ReadQuery) -> Result<VerifiedRead, ClientError> {
         let (request, verifier) = (&Request::Read(query), &self.inner.verifier);
         // The voters of a closed epoch could certify any nonce with their old keys.
         let oldest_epoch = verifier.read_newest_epoch().await;

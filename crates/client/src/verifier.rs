@@ -6,8 +6,8 @@ use std::{
 };
 
 use meridel_types::{
-    Certificate, EpochChain, EpochCheckpoint, EpochLink, Error, ErrorCode, Genesis, Hash, Membership,
-    RECEIPT_VERSION, Receipt, ReceiptFile,
+    Certificate, EpochChain, EpochCheckpoint, EpochLink, Error, ErrorCode, Genesis, Hash, LedgerCommitment,
+    Membership, RECEIPT_VERSION, Receipt, ReceiptFile,
 };
 
 use crate::{
@@ -28,6 +28,8 @@ pub struct Verifier {
     certificates: CertificateCache,
     store: Option<EpochStore>,
     pub(crate) members: SharedMemberList,
+    /// Held while a client advances or downloads the member list.
+    pub(crate) member_update: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Appends those of `links` that `chain` lacks, and returns their first epoch and the valid ones.
@@ -61,7 +63,16 @@ impl Verifier {
         let (chain, backfill, certificates) =
             (RwLock::new(chain), Mutex::default(), CertificateCache::default());
         let members = SharedMemberList::new(&genesis, chain_id, store.clone());
-        Ok(Arc::new(Self { genesis, chain_id, chain, backfill, certificates, store, members }))
+        Ok(Arc::new(Self {
+            genesis,
+            chain_id,
+            chain,
+            backfill,
+            certificates,
+            store,
+            members,
+            member_update: Arc::default(),
+        }))
     }
 
     /// Returns the newest verified member list, which may be out of date.
@@ -124,6 +135,13 @@ impl Verifier {
             return Vec::new();
         }
         self.read_chain().get_links().iter().take(epoch as usize).cloned().collect()
+    }
+
+    /// Returns the last state of `epoch`, if the chain in memory has its link.
+    pub(crate) fn find_closing_state(&self, epoch: u64) -> Option<LedgerCommitment> {
+        let chain = self.read_chain();
+        let link = chain.get_links().get(epoch.checked_sub(chain.get_first_epoch())? as usize)?;
+        Some(link.certificate.header.ledger)
     }
 
     /// Adds the epoch links, as [`Self::get_links_before`] returns them, to a verified receipt.

@@ -9,7 +9,14 @@ from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
 
 from .errors import BatchCancelledError, MeridelError, NoAnswerError, NodeError, UnreachableError
-from .hedging import MAX_HEDGE_DELAY_SECONDS, MIN_HEDGE_DELAY_SECONDS, FailoverWindow, LatencyEstimate, Permit
+from .hedging import (
+    MAX_HEDGE_DELAY_SECONDS,
+    MIN_HEDGE_DELAY_SECONDS,
+    RATE_INTERVAL_SECONDS,
+    FailoverWindow,
+    LatencyEstimate,
+    Permit,
+)
 from .membership import Membership
 from .transport import Node, Session
 
@@ -29,7 +36,8 @@ class Call(Generic[T]):
     """Asks the next node after each failure, and also whenever the hedge delay passes without an answer.
 
     The verification of a response says nothing about the nodes, so it extends the delay. A liar can prolong
-    that without end, so the longest hedge delay still applies.
+    that without end, so the longest hedge delay still applies. The same holds for a large response that makes
+    progress. Its copies would share the client's link, so the call ends the attempts whose copy is behind.
 
     `attempt` runs in its own thread for each node, and must verify what it returns. The call ends early when
     more than f voters, or all of `nodes`, refuse with the same code. With a `window`, going on after a delay
@@ -145,6 +153,24 @@ class Call(Generic[T]):
         limit = max(0.75 * self._timeout / max(self._fault_bound, 1), MIN_HEDGE_DELAY_SECONDS)
         return min(delay, limit)
 
+    def _compare_downloads(self, now: float) -> bool:
+        """Cancels the superseded downloads, and returns True if one makes progress."""
+        downloads = {session: download for session in self._active if (download := session.download)}
+        for download in downloads.values():
+            download.update_rate(now)
+        for session in sorted(downloads, key=lambda session: -downloads[session].remaining_bytes):
+            if any(
+                other.supersedes(downloads[session])
+                for other in downloads.values()
+                if other is not downloads[session]
+            ):
+                del downloads[session]
+                session.cancel()
+                self._active.remove(session)
+                self._idle.append((now + RETRY_DELAY_SECONDS, session.node))
+                self._has_ambiguous_failure = True
+        return any(download.is_progressing() for download in downloads.values())
+
     def _record_answer(self) -> None:
         latency = time.monotonic() - self._attempt_time
         self._latency.record_latency(latency)
@@ -158,11 +184,13 @@ class Call(Generic[T]):
         hedge_time, is_hedge = 0.0, False
         try:
             while (now := time.monotonic()) < self._deadline:
+                is_downloading = self._compare_downloads(now)
                 start_time = max(hedge_time, self._idle[0][0]) if self._idle else self._deadline
                 if start_time <= now:
                     hedge_time = now + self._limit_hedge_delay(self._latency.compute_hedge_delay())
                     latest_time = self._attempt_time + self._limit_hedge_delay(MAX_HEDGE_DELAY_SECONDS)
-                    if self._verification_lock.locked() and now < latest_time:
+                    is_busy = self._verification_lock.locked() or (is_downloading and is_hedge)
+                    if is_busy and now < latest_time:
                         hedge_time = min(hedge_time, latest_time)
                         continue
                     if self._try_get_permit(is_hedge):
@@ -171,8 +199,9 @@ class Call(Generic[T]):
                     else:
                         hedge_time = now + PERMIT_POLL_SECONDS
                     continue
+                check_time = now + RATE_INTERVAL_SECONDS / (4 if is_downloading else 1)
                 try:
-                    item = self._results.get(timeout=min(start_time, self._deadline) - now)
+                    item = self._results.get(timeout=min(start_time, self._deadline, check_time) - now)
                 except queue.Empty:
                     continue
                 if isinstance(item, NoAnswerError):
@@ -181,8 +210,9 @@ class Call(Generic[T]):
                 if isinstance(result, tuple):
                     self._record_answer()
                     return result[0]
-                self._record_failure(session, result)
-                hedge_time, is_hedge = 0.0, False
+                if session in self._active:
+                    self._record_failure(session, result)
+                    hedge_time, is_hedge = 0.0, False
             raise self._build_error("timeout", f"no verified answer within {self._timeout} s")
         finally:
             for session in self._active:

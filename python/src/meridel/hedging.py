@@ -7,6 +7,10 @@ from dataclasses import dataclass
 MIN_HEDGE_DELAY_SECONDS = 0.5
 MAX_HEDGE_DELAY_SECONDS = 4.0
 MIN_WINDOW_SIZE = 4
+MIN_DOWNLOAD_BYTES = 64 << 10
+RATE_INTERVAL_SECONDS = 0.5
+# A slower download delays no hedge, and ends no other download.
+_MIN_BYTES_PER_SECOND = 16 << 10
 _INITIAL_LATENCY_SECONDS_PER_VOTER = 0.001
 _SMOOTHING_FACTOR = 1 / 8
 
@@ -27,6 +31,36 @@ class LatencyEstimate:
         with self._lock:
             delay = 2 * (self._mean + self._deviation)
         return min(max(delay, MIN_HEDGE_DELAY_SECONDS), MAX_HEDGE_DELAY_SECONDS)
+
+
+class Download:
+    """The progress of a large response. Its reader lowers `remaining_bytes`, and the call does the rest."""
+
+    def __init__(self, remaining_bytes: int) -> None:
+        self.remaining_bytes = remaining_bytes
+        self._interval_start = time.monotonic(), remaining_bytes
+        # In bytes per second, during the last complete interval.
+        self._rate: float | None = None
+
+    def update_rate(self, now: float) -> None:
+        (start_time, start_bytes), remaining_bytes = self._interval_start, self.remaining_bytes
+        if now >= start_time + RATE_INTERVAL_SECONDS:
+            self._rate = (start_bytes - remaining_bytes) / (now - start_time)
+            self._interval_start = now, remaining_bytes
+
+    def is_progressing(self) -> bool:
+        """A download has its first interval to show its rate."""
+        return self._rate is None or self._rate >= _MIN_BYTES_PER_SECOND
+
+    def supersedes(self, other: "Download") -> bool:
+        """The download that is closest to its end is never superseded, so a pause loses no bytes.
+
+        To supersede a correct node, a liar must keep sending at half its rate, and so use up its remainder.
+        """
+        if self._rate is None or other._rate is None:
+            return False
+        is_comparable = self._rate >= max(_MIN_BYTES_PER_SECOND, other._rate / 2)
+        return is_comparable and self.remaining_bytes < other.remaining_bytes
 
 
 @dataclass(frozen=True)

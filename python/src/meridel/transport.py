@@ -25,6 +25,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from .codec import parse_json, report_malformed
 from .errors import NodeError, UnreachableError
 from .formats import Member
+from .hedging import MIN_DOWNLOAD_BYTES, Download
 
 T = TypeVar("T")
 
@@ -36,7 +37,8 @@ MAX_MEMBER_RESPONSE_BYTES = 64 << 20
 # That page has about 420,000 values, and 10,000 members with 16 aliases each have 400,000.
 MAX_RESPONSE_VALUE_COUNT = 500_000
 _MAX_REFUSAL_BYTES = 64 << 10
-_READ_BYTES = 64 << 10
+# A read returns only when it is complete, so this is the resolution of a download's progress.
+_READ_BYTES = 4 << 10
 # For TCP and TLS at one address of a name that has further ones.
 ADDRESS_TIMEOUT_SECONDS = 1.0
 _CANCELLATION_POLL_SECONDS = 0.05
@@ -123,11 +125,15 @@ def _check_pinned_key(connection: ssl.SSLSocket, node: Node) -> None:
         )
 
 
-def _read_body(response: http.client.HTTPResponse, max_bytes: int = MAX_RESPONSE_BYTES) -> bytes:
+def _read_body(
+    response: http.client.HTTPResponse, max_bytes: int = MAX_RESPONSE_BYTES, download: Download | None = None
+) -> bytes:
     """Stops just past the limit. `read(count)` would not, for a chunk with a negative size."""
     content, buffer = bytearray(), memoryview(bytearray(_READ_BYTES))
     while len(content) <= max_bytes and (count := response.readinto(buffer)):
         content += buffer[:count]
+        if download:
+            download.remaining_bytes -= count
     return bytes(content)
 
 
@@ -148,6 +154,8 @@ class Session:
         self, node: Node, pinning_context: ssl.SSLContext, deadline: float, verification_lock: threading.Lock
     ) -> None:
         self.node = node
+        self.download: Download | None = None
+        """Set while a large response arrives."""
         self._pinning_context, self._deadline = pinning_context, deadline
         self._verification_lock, self._is_verifying = verification_lock, False
         self._lock = threading.Lock()
@@ -261,7 +269,10 @@ class Session:
                 connection.sock = self.open_connection(stack)
                 connection.request("GET" if body is None else "POST", path, body, headers)
                 response = stack.enter_context(connection.getresponse())
-                content = _read_body(response, max_bytes)
+                length = max_bytes if response.length is None else response.length
+                self.download = Download(length) if length >= MIN_DOWNLOAD_BYTES else None
+                stack.callback(setattr, self, "download", None)
+                content = _read_body(response, max_bytes, self.download)
         except (OSError, ValueError, http.client.HTTPException) as error:
             raise NodeError("unavailable", f"{self.node.address}: {error!r:.200}") from error
         if len(content) > max_bytes:
@@ -271,7 +282,9 @@ class Session:
         self._begin_verification()
         return content
 
-    def fetch_value(self, annotation: type[T], path: str, body: str | None = None, max_bytes: int = MAX_RESPONSE_BYTES) -> T:
+    def fetch_value(
+        self, annotation: type[T], path: str, body: str | None = None, max_bytes: int = MAX_RESPONSE_BYTES
+    ) -> T:
         """Returns the parsed, unverified answer to `send_request`."""
         content = self.send_request(path, body, max_bytes)
         return parse_json(annotation, content, max_value_count=MAX_RESPONSE_VALUE_COUNT)

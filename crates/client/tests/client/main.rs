@@ -2,11 +2,13 @@
 
 mod chains;
 mod conflicts;
+mod downloads;
 mod epochs;
 mod failover;
 mod feed;
 mod key_rotation;
 mod lies;
+mod member_updates;
 mod mock_ledger;
 mod mock_node;
 mod overload;
