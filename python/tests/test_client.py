@@ -572,3 +572,10 @@ def test_known_issue_a_fork_does_not_wait_for_a_tls_call(ledger, start_node, mon
         call.result()
     if results == [True]:
         pytest.fail("the process forked while another thread was in a handshake")
+
+
+def test_a_queue_cancellation_revokes_the_checks_that_precede_its_batch(ledger):
+    bank = ledger.batch.batch.debtor
+    client = meridel.Client(ledger.genesis, bank, payment_key=Ed25519PrivateKey.generate())
+    batch = client.sign_queue_cancellation(7, 1_800_000_000_000).batch
+    assert (batch.cancelled_position, batch.withdrawal.min_ledger_size) == (7, 8)
