@@ -193,7 +193,7 @@ def record_run(arguments: argparse.Namespace, nemesis: Nemesis) -> Record:
     if arguments.upgrade_from:
         run_rounds(nemesis, arguments.duration_s / 2)
         upgrade = cluster.program_rules_version, upgrade_cluster(nemesis, arguments.binary.resolve())
-        scenarios.has_numeric_ids = "numeric_ids" not in arguments.skip
+        scenarios.is_old_release = False
     run_rounds(nemesis, arguments.duration_s / (2 if upgrade else 1))
     for message in nemesis.stalls:
         log_event(f"VIOLATION progress: {message}")
@@ -253,9 +253,8 @@ def log_statistics(nemesis: Nemesis, record: Record) -> None:
 def run_check(arguments: argparse.Namespace, directory: Path) -> tuple[int, str]:
     """Returns (exit status, summary)."""
     cluster = build_cluster(arguments, directory)
-    # Releases before 0.6.0 can pay a numeric batch id once for each spelling.
-    skipped = arguments.skip + ["numeric_ids"] * bool(arguments.upgrade_from)
-    nemesis = build_nemesis(cluster, arguments.seed, skipped, arguments.schedule)
+    nemesis = build_nemesis(cluster, arguments.seed, arguments.skip, arguments.schedule)
+    nemesis.scenarios.is_old_release = bool(arguments.upgrade_from)
     try:
         record = record_run(arguments, nemesis)
     except StalledClusterError as error:

@@ -39,6 +39,9 @@ class ScenarioClient:
         has_numeric_ids: bool,
     ) -> None:
         self.has_numeric_ids = has_numeric_ids
+        # Releases before 0.6.0 can pay a numeric batch id once for each spelling, and a withdrawn leg without
+        # its terms.
+        self.is_old_release = False
         self.cluster, self.workload, self.gateway_workload, self.seed = (
             cluster,
             workload,

@@ -155,7 +155,8 @@ class ScenarioWorkload(ScenarioClient):
                     "receive_amount": amounts[1 - side],
                 },
             )
-            target = self.run_withdrawn_leg if generator.random() < 0.2 else self.run_waiting_transfer
+            is_withdrawn = generator.random() < 0.2 and not self.is_old_release
+            target = self.run_withdrawn_leg if is_withdrawn else self.run_waiting_transfer
             self.start_thread(target, gateways[side], random.Random(generator.random()), leg)
 
     def run_copies(self, gateway: Gateway, generator: random.Random) -> None:
@@ -194,7 +195,7 @@ class ScenarioWorkload(ScenarioClient):
             "query": generator.choice([{}, {"queue": "true"}]),
             "created_ms": int(self.workload.get_true_time() * 1000),
         }
-        if generator.random() < 0.5 or not self.has_numeric_ids:
+        if generator.random() < 0.5 or not self.has_numeric_ids or self.is_old_release:
             messages = [
                 self.build_message(
                     gateway,
