@@ -96,3 +96,38 @@ def test_a_receipt_makes_every_client_of_the_directory_sign_offsets_after_an_upg
     client.submit_batch(old_ledger.batch)
     assert [sign_offset(each) for each in (client, idle_client, create_client(tmp_path))] == [expected] * 3
     assert sign_offset(create_client(tmp_path / "other")) is None
+
+
+def list_value_dates(ledger, start, hour_count):
+    """Returns the signed and the true value date for each half hour in which a queued batch can settle."""
+    zone = zoneinfo.ZoneInfo("Europe/Berlin")
+    client = meridel.Client(
+        ledger.genesis, "B001ZZT0", payment_key=Ed25519PrivateKey.generate(), business_time_zone=zone
+    )
+    client.rules_version, start = 4, datetime.datetime.fromisoformat(start)
+    times = [start + datetime.timedelta(minutes=30 * index) for index in range(2 * hour_count + 1)]
+    signed = client.sign_batch(
+        "a",
+        start.date(),
+        [meridel.Transfer("B002ZZT0", "EUR", 1)],
+        not_before_ms=int(start.timestamp()) * 1000,
+        expires_at_ms=int(times[-1].timestamp()) * 1000,
+        queue=meridel.Priority.NORMAL,
+    )
+    offset = datetime.timezone(datetime.timedelta(minutes=signed.batch.utc_offset_minutes))
+    return [[time.astimezone(each).date() for time in times] for each in (offset, zone)]
+
+
+@pytest.mark.parametrize(
+    "start", ["2099-10-25T01:30+02:00", "2099-03-29T01:30+01:00", "2099-07-01T23:40+02:00"]
+)
+def test_a_waiting_batch_has_its_business_day_across_a_clock_change(old_ledger, start):
+    signed_dates, expected = list_value_dates(old_ledger, start, 24)
+    assert signed_dates == expected
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_a_librarys_batch_that_waits_two_midnights_across_a_clock_change(old_ledger):
+    signed_dates, expected = list_value_dates(old_ledger, "2099-10-24T12:10+02:00", 48)
+    if signed_dates != expected:
+        pytest.fail("one offset cannot date both midnights")

@@ -207,7 +207,8 @@ impl Client {
     }
 
     /// Checks the limits, and signs with the payment key. A key in an HSM can block the thread for 10 s.
-    /// The `utc_offset_minutes` of [`Self::build_batch`] becomes that of the time at which the batch is due.
+    /// The `utc_offset_minutes` of [`Self::build_batch`] becomes that of the time at which the batch is due,
+    /// or of its first midnight if it can wait that long.
     pub fn sign_batch(&self, mut batch: Batch) -> Result<SignedBatch, ClientError> {
         let ClientInner { bank, payment_key, .. } = &*self.inner;
         let key = payment_key
@@ -220,8 +221,14 @@ impl Client {
         let now_ms = get_unix_ms();
         if batch.utc_offset_minutes == self.find_utc_offset_minutes(now_ms) {
             let due_ms = batch.not_before_ms.unwrap_or(batch.date.get_start_ms().min(batch.expires_at_ms));
-            batch.utc_offset_minutes =
-                self.find_utc_offset_minutes(due_ms.min(batch.get_window_ms().end).max(now_ms));
+            let end_ms = batch.get_window_ms().end;
+            let due_ms = due_ms.min(end_ms).max(now_ms);
+            // A journal, whose batches have a history check, has fitted their offset and expiry to each other.
+            let may_wait = batch.can_wait() && batch.history_check.is_none();
+            batch.utc_offset_minutes = self.find_value_date_zone().map(|zone| match may_wait {
+                true => zone.select_offset_minutes(due_ms..=batch.expires_at_ms.min(end_ms).max(due_ms)),
+                false => zone.get_offset_minutes(due_ms),
+            });
         }
         batch.validate().map_err(ClientError::Invalid)?;
         batch.try_sign(key).map_err(|error| ClientError::Config(error.message))

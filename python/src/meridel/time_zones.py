@@ -17,9 +17,16 @@ def find_time_zone(name: str) -> zoneinfo.ZoneInfo | None:
     return None
 
 
-def compute_offset_minutes(zone: datetime.tzinfo, unix_seconds: float) -> int:
-    """A caller's `ZoneInfo` has the host's rules, so only its name counts."""
+def compute_offset_minutes(zone: datetime.tzinfo, start_seconds: float, end_seconds: float) -> int:
+    """Returns the offset that gives the longest start of that period its business days, as in Rust."""
+    # A caller's `ZoneInfo` has the host's rules, so only its name counts.
     if isinstance(zone, zoneinfo.ZoneInfo) and zone.key:
         zone = find_time_zone(zone.key) or zone
-    offset = datetime.datetime.fromtimestamp(unix_seconds, zone).utcoffset()
-    return (offset or datetime.timedelta()) // datetime.timedelta(minutes=1)
+    start, end = (datetime.datetime.fromtimestamp(seconds, zone) for seconds in (start_seconds, end_seconds))
+    day_start = datetime.datetime.combine(start.date(), datetime.time(), zone)
+    midnight_seconds = (day_start + datetime.timedelta(days=1)).timestamp()
+    if start.utcoffset() == end.utcoffset() and end_seconds < midnight_seconds:
+        return (start.utcoffset() or datetime.timedelta()) // datetime.timedelta(minutes=1)
+    day_minutes = day_start.replace(tzinfo=datetime.UTC).timestamp() // 60
+    # In the first hour of a day of 25, midnight's offset would give the start the previous date.
+    return int(max(day_minutes + 24 * 60 - midnight_seconds // 60, day_minutes - start_seconds // 60))
