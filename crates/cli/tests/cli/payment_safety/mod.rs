@@ -4,6 +4,7 @@
 mod bank;
 mod checker;
 mod conversion_faults;
+mod identity;
 mod journal_damage;
 mod known_issues;
 mod message;
