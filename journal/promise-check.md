@@ -28,5 +28,6 @@ A model tester's schedules for a gap in the history, a rolling loss of disks and
 
 ## Release 0.6.0
 
-`id_spelling`, `withdrawn_copy` and `false_withdrawal` are new, and so are the queue's reserves and the upgrade under load. All follow the documents alone, and `test_release_0_6_0.py` plants 19 violations of them.
+`id_spelling`, `withdrawn_copy` and `false_withdrawal` are new, and so are the queue's reserves and the upgrade under load. All follow the documents alone, and `test_release_0_6_0.py` plants 21 violations.
+One rule was wrong, and the new load showed it: `retry_position` refused the receipt of a batch with derived UETRs as the answer to a retry without them, which api.md promises. It now accepts exactly that.
 As a control, a run of 25 s with 0.5.0 violates `withdrawn_copy` 47 times, and `id_spelling` 149 times if its record is judged as version 5.

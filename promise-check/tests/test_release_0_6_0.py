@@ -12,6 +12,7 @@ from histories import (
     list_violated_rules,
 )
 
+from promise_check.formats.batches import compute_content_hash
 from promise_check.specification import DAY_MS
 
 OLD_GENESIS = {**GENESIS, "version": 4}
@@ -100,6 +101,17 @@ def build_full_queue(last_queued_count, version=5):
     return build_fields(*bodies, genesis=genesis)
 
 
+def build_retry(uetr_version=8, amount=1):
+    """Returns fields in which a batch of `amount` without a UETR gets the receipt of one of 1 with it."""
+    content_hash = compute_content_hash(build_batch("a", "settled", amount)["batch"]["batch"]["batch"])
+    answers = build_read(1, kind="receipt", position=0, path_root="", leaf=b"", content_hash=content_hash)
+    return build_fields(
+        build_batch("a", "settled", uetr=f"00000000-0000-{uetr_version}000-8000-000000000000"),
+        answers=answers,
+        leaf_hashes=[b""],
+    )
+
+
 # Each example is (rule, correct fields, fields with a planted violation).
 EXAMPLES = [
     ("id_spelling", build_spellings(ledger_size=1), build_spellings()),
@@ -114,6 +126,8 @@ EXAMPLES = [
     ("id_spelling", build_upgrade(build_checked_batch("a", 0)), build_upgrade(build_checked_batch("0", 0))),
     ("execution", build_full_queue(496), build_full_queue(497)),
     ("execution", build_full_queue(512, version=4), build_full_queue(496, version=4)),
+    ("retry_position", build_retry(), build_retry(uetr_version=4)),
+    ("retry_position", build_retry(), build_retry(amount=2)),
     ("membership", build_upgrade(), build_upgrade(epoch=0)),
     ("rules_version", build_upgrade(), build_upgrade(upgrade=None)),
     ("rules_version", build_upgrade(answers=build_read(1)), build_upgrade(answers=build_read(2))),

@@ -182,11 +182,15 @@ def normalize_batch_id(batch_id: str) -> str:
     return str(int(match[2])) if match else batch_id
 
 
-def compute_cancellation_key(batch: JsonObject, is_atomic: bool) -> str:
-    transfers = [
+def remove_derived_uetrs(transfers: list[JsonObject]) -> list[JsonObject]:
+    return [
         {**transfer, "uetr": None} if is_derived_uetr(transfer.get("uetr")) else transfer
-        for transfer in batch["transfers"]
+        for transfer in transfers
     ]
+
+
+def compute_cancellation_key(batch: JsonObject, is_atomic: bool) -> str:
+    transfers = remove_derived_uetrs(batch["transfers"])
     transfers_hash = compute_sha256(
         b"meridel/fingerprint/1\0"
         + struct.pack("<?I", is_atomic, len(transfers))

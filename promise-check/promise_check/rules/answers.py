@@ -1,11 +1,25 @@
 """The answers of nodes, other than the values of reads."""
 
+from promise_check.formats.batches import compute_content_hash, remove_derived_uetrs
 from promise_check.formats.merkle import is_consistent
+from promise_check.json_types import JsonObject
 from promise_check.limits import UNKNOWN_DEBTOR_LIMIT_S
 from promise_check.record import Record
 from promise_check.rules.replay import Replay
 from promise_check.rules.violations import CheckRule
 from promise_check.specification import DAY_MS, ERROR_CODES, ERROR_STATUSES, GENERAL_CODES, RULES_VERSION
+
+
+def is_derived_copy(entry: JsonObject, content_hash: bytes) -> bool:
+    """Returns whether `entry` took its id with the content `content_hash` and derived UETRs.
+
+    By docs/api.md, its receipt answers a retry without those UETRs.
+    """
+    if not (body := entry["body"].get("batch")) or body["result"] == "conflict":
+        return False
+    batch = body["batch"]["batch"]
+    stated_batch = {**batch, "transfers": remove_derived_uetrs(batch["transfers"])}
+    return compute_content_hash(batch) != compute_content_hash(stated_batch) == content_hash
 
 
 def check_certified_answers(replay: Replay, check_rule: CheckRule) -> None:
@@ -84,7 +98,9 @@ def check_certified_answers(replay: Replay, check_rule: CheckRule) -> None:
             position,
         )
         check_rule(
-            not answer["content_hash"] or replay.positions_by_content.get(answer["content_hash"]) == position,
+            not answer["content_hash"]
+            or replay.positions_by_content.get(answer["content_hash"]) == position
+            or (position < len(history) and is_derived_copy(history[position], answer["content_hash"])),
             "retry_position",
             label,
             "position",
