@@ -14,6 +14,10 @@
 A copy that a crash has left repairs the token before the next login. So this also covers SIGKILL, a power loss and a long stall, which [an earlier fix](stop-empties-softhsm-token.md) had taken for impossible.
 Only a file that is empty, or cannot be synced, is replaced. A lock on the token's directory keeps one process from mistaking another's login for damage. Rust and Python share the lock and the copy.
 
+**A regression of the first version,** found by a model tester: beside another program that logged in without a pause, it destroyed a healthy token within 100 logins. SoftHSM unlocks the file between its truncation and its write,
+so the copy could be empty, and a rename left the other program writing to an unlinked file. Now the file counts as empty only after 2 s, an empty copy restores nothing, and the restoration is in place unless that write fails.
+`a_concurrent_login_of_another_program_keeps_its_write`, in Rust and in Python, fails with the first version.
+
 **Cost.** Three syncs for each login to SoftHSM, and logins to one token wait for each other. A full volume now refuses a login that might have survived, and the token's directory must be writable if its file is.
 
 **Open.** Another program's login has no copy: `known_issue_the_login_of_another_program_empties_a_softhsm_token`. Neither has a token that SoftHSM's usual configuration paths do not lead to.

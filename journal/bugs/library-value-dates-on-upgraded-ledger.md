@@ -10,6 +10,8 @@ so the first batch of a program without a state directory, which reads nothing b
 
 **Not chosen.** Assuming version 4 stops the payments of a program that is upgraded before the nodes, as the upgrade's first step demands.
 
+A model tester found that the first version's thread pool raised for a settled batch once the main thread had returned. It now uses plain threads: `test_the_rules_version_is_fetched_after_the_main_thread_has_returned`.
+
 **Cost.** One request of the node's status after an upgrade.
 
 **Tests.** `test_a_receipt_makes_every_client_of_the_directory_sign_offsets_after_an_upgrade` fails without the fix, and so does `stored_clusters_start_without_repair_and_settle` for Rust.

@@ -13,6 +13,7 @@ import pytest
 from test_devnet import BANKS, run_command
 
 import meridel
+from meridel import softhsm
 from meridel.hsm_session import ChildSession, LocalSession
 from meridel.signatures import read_payment_key
 
@@ -178,3 +179,16 @@ key.sign(bytes(32))
     assert fault != "before" or "File too large" in result.stderr
     subprocess.run([sys.executable, "-c", source.partition("def ")[0] + "key.sign(bytes(32))"], check=True)
     assert not list(tmp_path.glob("tokens/*/token.meridel-copy"))
+
+
+@pytest.mark.parametrize("initial_content", [b"old", b""])
+def test_a_concurrent_login_of_another_program_keeps_its_write(tmp_path, monkeypatch, initial_content):
+    directory = tmp_path / ("0" * 16)
+    directory.mkdir()
+    (directory / "token.object").write_bytes(initial_content)
+    monkeypatch.setattr(softhsm, "_list_token_directories", lambda: [directory])
+    with softhsm.protect_token(directory.name):
+        other_login = (directory / "token.object").open("wb")
+    with other_login:
+        other_login.write(b"new")
+    assert [(path.name, path.read_bytes()) for path in directory.iterdir()] == [("token.object", b"new")]

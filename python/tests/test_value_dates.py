@@ -1,7 +1,10 @@
 """The offset that a batch signs for its value date."""
 
 import datetime
+import pickle
 import struct
+import subprocess
+import sys
 import zoneinfo
 from dataclasses import replace
 
@@ -49,6 +52,7 @@ def test_the_database_of_the_host_sets_no_offset(old_ledger, tmp_path):
     client = meridel.Client.from_config_file(path)
     client.rules_version = 4
     assert sign_offset(client) == TOKYO_OFFSET_MINUTES
+    assert pickle.loads(pickle.dumps(client.business_time_zone)) == client.business_time_zone
     client.business_time_zone = zoneinfo.ZoneInfo("Asia/Tokyo")
     assert sign_offset(client) == TOKYO_OFFSET_MINUTES
     client.business_time_zone = datetime.timezone(datetime.timedelta(hours=-3))
@@ -131,3 +135,20 @@ def test_known_issue_a_librarys_batch_that_waits_two_midnights_across_a_clock_ch
     signed_dates, expected = list_value_dates(old_ledger, "2099-10-24T12:10+02:00", 48)
     if signed_dates != expected:
         pytest.fail("one offset cannot date both midnights")
+
+
+def test_the_rules_version_is_fetched_after_the_main_thread_has_returned():
+    source = """
+import threading, types
+from meridel import Node, rule_version
+
+def fetch_version():
+    threading.main_thread().join()
+    node = Node("B002ZZT0", "", b"")
+    membership = types.SimpleNamespace(fault_bound=0, voters=[node])
+    print(rule_version.fetch_rules_version(lambda *_: 4, [node], "B001ZZT0", membership))
+
+threading.Thread(target=fetch_version).start()
+"""
+    result = subprocess.run([sys.executable, "-c", source], capture_output=True, text=True, timeout=60)
+    assert result.stdout == "4\n", result.stderr

@@ -1,15 +1,16 @@
 //! Keeps a login from destroying a SoftHSM token.
 //!
 //! SoftHSM truncates and rewrites `token.object` at each login, so a full disk or a crash leaves that file empty.
-//! A login therefore starts only once the file has a durable copy, which replaces it if it is empty afterwards.
+//! A login therefore starts only once the file has a durable copy, which restores it if it stays empty afterwards.
 //! python/src/meridel/softhsm.py uses the same lock and the same copy. See journal/bugs/full-disk-empties-softhsm-token.md.
 
 use std::{
     env,
     fs::{self, File},
-    io,
+    io::{self, Write},
     os::unix::fs::{MetadataExt, OpenOptionsExt, fchown},
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 use rustix::{
@@ -24,6 +25,20 @@ const TOKEN_FILE_NAME: &str = "token.object";
 const COPY_FILE_NAME: &str = "token.meridel-copy";
 /// The defaults of Debian's build and of SoftHSM's own.
 const SYSTEM_CONFIG_PATHS: [&str; 2] = ["/etc/softhsm/softhsm2.conf", "/etc/softhsm2.conf"];
+/// Another program's login takes no lock of ours, and leaves the file empty for a moment.
+const REWRITE_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Returns no bytes only if the file has stayed empty for `REWRITE_TIMEOUT`.
+fn read_token(path: &Path) -> io::Result<Vec<u8>> {
+    let deadline = Instant::now() + REWRITE_TIMEOUT;
+    loop {
+        match fs::read(path)? {
+            content if content.is_empty() && Instant::now() < deadline => std::thread::sleep(POLL_INTERVAL),
+            content => return Ok(content),
+        }
+    }
+}
 
 /// Returns nothing on a host without SoftHSM.
 fn list_token_directories() -> Vec<PathBuf> {
@@ -96,12 +111,18 @@ impl TokenCopy {
         if !copy_path.try_exists()? {
             return Ok(());
         }
-        let token_file = File::open(&token_path)?;
+        let content = fs::read(&copy_path)?;
         // SoftHSM does not sync, and some file systems report a full disk only now.
-        if token_file.metadata()?.len() > 0 && token_file.sync_all().is_ok() {
+        let is_intact = !read_token(&token_path)?.is_empty() && File::open(&token_path)?.sync_all().is_ok();
+        if is_intact || content.is_empty() {
             return fs::remove_file(copy_path);
         }
-        fs::rename(copy_path, &token_path)?;
+        // In place, so that the write of a stalled login still reaches the token. Only a rename needs no space.
+        let mut token_file = File::options().write(true).open(&token_path)?;
+        match token_file.write_all(&content).and_then(|()| token_file.sync_all()) {
+            Ok(()) => fs::remove_file(copy_path)?,
+            Err(_) => fs::rename(copy_path, &token_path)?,
+        }
         tracing::warn!("restored {}, which a login had left empty", token_path.display());
         self.directory.sync_all()
     }
@@ -118,14 +139,33 @@ impl Drop for TokenCopy {
 
 /// The copy has the owner and the mode of `source_path`, also if root makes it. A failure leaves no copy.
 fn copy_file(source_path: &Path, copy_path: &Path) -> io::Result<()> {
-    let mut source = File::open(source_path)?;
-    let metadata = source.metadata()?;
+    let (content, metadata) = (read_token(source_path)?, source_path.metadata()?);
     let mut copy = File::options().write(true).create_new(true).mode(0o600).open(copy_path)?;
     // A user who shares the token through its group can keep only the group.
     let _ = fchown(&copy, Some(metadata.uid()), Some(metadata.gid()))
         .or_else(|_| fchown(&copy, None, Some(metadata.gid())));
     (copy.set_permissions(metadata.permissions()))
-        .and_then(|()| io::copy(&mut source, &mut copy))
-        .and_then(|_| copy.sync_all())
+        .and_then(|()| copy.write_all(&content))
+        .and_then(|()| copy.sync_all())
         .inspect_err(|_| _ = fs::remove_file(copy_path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_concurrent_login_of_another_program_keeps_its_write() {
+        for is_empty_at_start in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let token_path = directory.path().join(TOKEN_FILE_NAME);
+            fs::write(&token_path, if is_empty_at_start { "" } else { "old" }).unwrap();
+            let copy = TokenCopy::lock_and_copy(directory.path().into()).unwrap();
+            let mut other_login = File::create(&token_path).unwrap();
+            drop(copy);
+            other_login.write_all(b"new").unwrap();
+            assert_eq!(fs::read(&token_path).unwrap(), b"new");
+            assert!(!directory.path().join(COPY_FILE_NAME).exists());
+        }
+    }
 }

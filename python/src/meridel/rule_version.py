@@ -2,8 +2,9 @@
 
 import collections
 import json
+import queue
+import threading
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor, as_completed
 
 from .codec import report_malformed
 from .errors import NoAnswerError
@@ -48,11 +49,20 @@ def fetch_rules_version(
     voter_banks = {voter.bank for voter in membership.voters}
     # Of these, f + 1 are correct.
     voters = [node for node in by_bank.values() if node.bank in voter_banks][: 2 * required_count - 1]
-    counts, executor = collections.Counter[int | None](), ThreadPoolExecutor(2 * required_count)
-    futures = [executor.submit(fetch_version, node, _VOTER_TIMEOUT_SECONDS) for node in voters]
-    executor.shutdown(wait=False)
-    for future in as_completed(futures):
-        counts[version := future.result()] += 1
+    counts, answers = collections.Counter[int | None](), queue.Queue[int | None]()
+
+    def report_version(node: Node) -> None:
+        version = None
+        try:
+            version = fetch_version(node, _VOTER_TIMEOUT_SECONDS)
+        finally:
+            answers.put(version)
+
+    # An executor refuses work once the main thread has returned.
+    for node in voters:
+        threading.Thread(target=report_version, args=(node,), daemon=True).start()
+    for _ in voters:
+        counts[version := answers.get()] += 1
         if version and counts[version] >= required_count:
             return version
     return None

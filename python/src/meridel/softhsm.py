@@ -6,12 +6,24 @@ SoftHSM truncates and rewrites `token.object` at each login, so a full disk or a
 import contextlib
 import os
 import stat
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 _TOKEN_FILE_NAME = "token.object"
 _COPY_FILE_NAME = "token.meridel-copy"
 _DEFAULT_CONFIG_PATHS = "~/.config/softhsm2/softhsm2.conf", "/etc/softhsm/softhsm2.conf", "/etc/softhsm2.conf"
+# Another program's login takes no lock of ours, and leaves the file empty for a moment.
+_REWRITE_TIMEOUT_SECONDS = 2.0
+_POLL_SECONDS = 0.002
+
+
+def _read_token(path: Path) -> bytes:
+    """Returns no bytes only if the file has stayed empty for `_REWRITE_TIMEOUT_SECONDS`."""
+    deadline = time.monotonic() + _REWRITE_TIMEOUT_SECONDS
+    while not (content := path.read_bytes()) and time.monotonic() < deadline:
+        time.sleep(_POLL_SECONDS)
+    return content
 
 
 def _list_token_directories() -> list[Path]:
@@ -47,22 +59,32 @@ def _resolve_copy(directory: Path, descriptor: int) -> None:
     token_path, copy_path = directory / _TOKEN_FILE_NAME, directory / _COPY_FILE_NAME
     if not copy_path.exists():
         return
-    is_intact = False
-    with token_path.open("rb") as file, contextlib.suppress(OSError):
-        # SoftHSM does not sync, and some file systems report a full disk only now.
-        os.fsync(file.fileno())
-        is_intact = os.fstat(file.fileno()).st_size > 0
-    if is_intact:
+    content, is_intact = copy_path.read_bytes(), False
+    if _read_token(token_path):
+        with token_path.open("rb") as file, contextlib.suppress(OSError):
+            # SoftHSM does not sync, and some file systems report a full disk only now.
+            os.fsync(file.fileno())
+            is_intact = True
+    if is_intact or not content:
         copy_path.unlink()
-    else:
+        return
+    try:
+        # In place, so that the write of a stalled login still reaches the token.
+        with token_path.open("r+b") as token_file:
+            token_file.write(content)
+            token_file.flush()
+            os.fsync(token_file.fileno())
+    except OSError:
+        # Only a rename needs no space.
         copy_path.replace(token_path)
-        os.fsync(descriptor)
+    else:
+        copy_path.unlink()
+    os.fsync(descriptor)
 
 
 def _create_copy(directory: Path) -> None:
     """The copy has the owner and the mode of the token's file. A failure leaves no copy."""
-    with (directory / _TOKEN_FILE_NAME).open("rb") as source:
-        status, content = os.fstat(source.fileno()), source.read()
+    content, status = _read_token(directory / _TOKEN_FILE_NAME), (directory / _TOKEN_FILE_NAME).stat()
     copy_path = directory / _COPY_FILE_NAME
     descriptor = os.open(copy_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
     try:

@@ -6,14 +6,22 @@ import importlib.resources
 import zoneinfo
 
 
+class _PackagedZone(zoneinfo.ZoneInfo):
+    def __reduce__(self) -> tuple[object, ...]:
+        """A zone from a file cannot be pickled otherwise, as for a process that is spawned."""
+        return find_time_zone, (self.key,)
+
+
 @functools.cache
 def find_time_zone(name: str) -> zoneinfo.ZoneInfo | None:
     """Accepts a name in any letter case, as the program does."""
     package = importlib.resources.files("tzdata")
     for key in (package / "zones").read_text(encoding="ascii").split():
         if key.lower() == name.lower():
+            if key != name:
+                return find_time_zone(key)
             with (package / "zoneinfo" / key).open("rb") as file:
-                return zoneinfo.ZoneInfo.from_file(file, key)
+                return _PackagedZone.from_file(file, key)
     return None
 
 
