@@ -1,4 +1,4 @@
-//! The drills on limited links. Their conditions are on wall-clock time, so they have their own test program,
+//! The drills on limited and on delayed links. Their conditions are on wall-clock time, so they have their own test program,
 //! and run one at a time instead of beside 30 other clusters, ahead of the machine's other processes.
 
 mod common;
@@ -38,4 +38,14 @@ fn saturated_links() {
 #[test]
 fn slow_site() {
     assert_drill_passes("slow-site --voters 7 --link-mbit-s 20 --rate 300 --duration-s 4");
+}
+
+#[test]
+fn remote_minority() {
+    assert_drill_passes("remote-minority --voters 4 --rate 700 --duration-s 8");
+}
+
+#[test]
+fn longer_route() {
+    assert_drill_passes("longer-route --voters 5 --rate 1000 --duration-s 16");
 }

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::link::{LINK_FAULTS_FILE_NAME, LinkFaults, ShapedNetwork};
 
 #[derive(Clone, Debug, Default, clap::Args)]
-#[command(next_help_heading = "New cluster")]
+#[command(next_help_heading = "New cluster", group = clap::ArgGroup::new("site_layout"))]
 pub struct ClusterOptions {
     /// The number of voters [default: 31].
     #[arg(long)]
@@ -29,10 +29,13 @@ pub struct ClusterOptions {
     #[arg(long = "storage-setting", value_name = "KEY=VALUE", value_parser = parse_setting)]
     pub storage_settings: Vec<(String, toml::Value)>,
     /// Puts bank i at site i % SITES, and delays the messages between sites.
-    #[arg(long, value_parser = clap::value_parser!(u16).range(2..))]
+    #[arg(long, group = "site_layout", value_parser = clap::value_parser!(u16).range(2..))]
     pub sites: Option<u16>,
+    /// Fills sites of these sizes in the order of the banks, such as 24,7. They add up to the voters.
+    #[arg(long, group = "site_layout", value_delimiter = ',')]
+    pub site_sizes: Vec<usize>,
     /// The round trip between two sites [default: 30].
-    #[arg(long, requires = "sites", value_parser = clap::value_parser!(u64).range(..=60_000))]
+    #[arg(long, requires = "site_layout", value_parser = clap::value_parser!(u64).range(..=60_000))]
     pub site_round_trip_ms: Option<u64>,
     /// Limits each node's uplink, and its downlink, to this rate. Its peer connections share them.
     #[arg(long, value_parser = parse_mbit_s)]
@@ -62,6 +65,20 @@ fn parse_bank_rate(text: &str) -> Result<(usize, f64)> {
 }
 
 impl ClusterOptions {
+    pub fn has_sites(&self) -> bool {
+        self.sites.is_some() || !self.site_sizes.is_empty()
+    }
+
+    /// With `site_sizes`, a bank that is admitted later is at the first site.
+    pub fn find_site(&self, bank: usize) -> usize {
+        let mut end = 0;
+        let sized_site = self.site_sizes.iter().position(|size| {
+            end += size;
+            bank < end
+        });
+        sized_site.unwrap_or(bank % self.sites.map_or(1, usize::from))
+    }
+
     fn get_site_delay(&self) -> Duration {
         Duration::from_micros(self.site_round_trip_ms.unwrap_or(30) * 500)
     }
@@ -81,11 +98,11 @@ impl ClusterOptions {
             "--link-mbit-s needs {file_count} open files; the limit is {file_limit}"
         );
         let network = ShapedNetwork::new(rates)?;
-        let find_site = |index: usize| index % self.sites.map_or(1, usize::from);
         for (index, node) in nodes.iter().enumerate() {
             let mut addresses = Vec::new();
             for (peer_index, peer) in nodes.iter().enumerate().filter(|(other, _)| *other != index) {
-                let delay = self.get_site_delay() * u32::from(find_site(index) != find_site(peer_index));
+                let delay =
+                    self.get_site_delay() * u32::from(self.find_site(index) != self.find_site(peer_index));
                 let target_address = peer.get_member().addresses.peer.parse()?;
                 let address = network.start_relay(index, peer_index, target_address, delay)?;
                 addresses.push((peer.get_bank(), address.to_string()));
@@ -121,6 +138,11 @@ impl ClusterPlan {
     fn build_devnet_options(&self) -> Result<DevnetOptions> {
         let (options, defaults) = (&self.options, DevnetOptions::default());
         let voter_count = options.voters.unwrap_or(defaults.voter_count);
+        let size_sum = options.site_sizes.iter().fold(0, |sum: usize, size| sum.saturating_add(*size));
+        ensure!(
+            options.site_sizes.is_empty() || size_sum == voter_count,
+            "--site-sizes add up to {size_sum}, expected the {voter_count} of --voters"
+        );
         let mut currencies = defaults.currencies.clone();
         for account in self.accounts.iter().flatten() {
             // Scenario amounts are minor units, so the exponent has no effect.
@@ -151,16 +173,18 @@ impl ClusterPlan {
             devnet.add_bank(None)?;
         }
         // Limited links delay the bytes themselves.
-        let delayed_sites = self.options.sites.filter(|_| self.options.link_mbit_s.is_none());
+        let has_delays = self.options.has_sites() && self.options.link_mbit_s.is_none();
         for (index, node) in devnet.get_nodes().iter().enumerate() {
             (0..spare_key_count).try_for_each(|_| node.add_voting_key().map(drop))?;
             let mut faults = LinkFaults::default();
-            if let Some(site_count) = delayed_sites.map(usize::from) {
-                let neighbors = devnet.get_nodes().iter().skip(index % site_count).step_by(site_count);
-                faults.site = neighbors.map(|neighbor| neighbor.get_bank()).collect();
+            if has_delays {
+                let neighbors = devnet.get_nodes().iter().enumerate();
+                let neighbors = neighbors
+                    .filter(|(other, _)| self.options.find_site(*other) == self.options.find_site(index));
+                faults.site = neighbors.map(|(_, neighbor)| neighbor.get_bank()).collect();
                 faults.delay_us = self.options.get_site_delay().as_micros() as u64;
             }
-            if self.has_link_proxies || delayed_sites.is_some() {
+            if self.has_link_proxies || has_delays {
                 faults.write(&node.get_directory().join(LINK_FAULTS_FILE_NAME))?;
             }
         }

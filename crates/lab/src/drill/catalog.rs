@@ -11,7 +11,7 @@ use super::{
     floor::{self, Resolution},
     liars, limited_links, outages, slow_nodes,
     storm::{self, Variant},
-    strategy,
+    strategy, wide_area,
 };
 use crate::{
     cluster::{ClusterOptions, ClusterPlan},
@@ -63,6 +63,10 @@ pub enum DrillName {
     SaturatedLinks,
     /// Five sites and 100 Mbit/s for each node, until the leader's site drops to a fifth of that.
     SlowSite,
+    /// f voters are a round trip of 200 ms away, and one of the others is killed.
+    RemoteMinority,
+    /// Five sites, whose round trip rises from 30 to 150 ms.
+    LongerRoute,
     /// Exclusions until the halt, a restart of every node, and a motion that admits a new bank.
     FloorAdmit,
     /// The same, with a motion that readmits the refused bank.
@@ -102,7 +106,7 @@ impl DrillName {
         Duration::from_secs(match self {
             FlakyLinks => 600,
             LimitedLinks | Strategy => 90,
-            SaturatedLinks | SlowSite => 20,
+            SaturatedLinks | SlowSite | RemoteMinority | LongerRoute => 20,
             PausedVoter => 2,
             SlowNode | LaggingNode => 20,
             _ => 5,
@@ -110,11 +114,18 @@ impl DrillName {
     }
 
     pub fn set_default_links(self, cluster: &mut ClusterOptions) {
-        if matches!(self, PausedVoter | SlowNode | LaggingNode) {
-            cluster.sites.get_or_insert(5);
+        if self == RemoteMinority && !cluster.has_sites() {
+            let voter_count = cluster.voters.unwrap_or(31);
+            let remote_count =
+                usize::from(cluster.fault_bound.unwrap_or(compute_default_fault_bound(voter_count)));
+            cluster.site_sizes = vec![voter_count.saturating_sub(remote_count), remote_count];
+            cluster.site_round_trip_ms = Some(200);
+        }
+        if matches!(self, PausedVoter | SlowNode | LaggingNode | LongerRoute) && !cluster.has_sites() {
+            cluster.sites = Some(5);
         }
         if matches!(self, LimitedLinks | SaturatedLinks | SlowSite) {
-            cluster.sites.get_or_insert(5);
+            cluster.sites = cluster.sites.or((!cluster.has_sites()).then_some(5));
             cluster.link_mbit_s.get_or_insert(if self == SaturatedLinks { 10.0 } else { 100.0 });
         }
     }
@@ -127,7 +138,7 @@ impl DrillName {
             FlakyLinks => (voter_count.saturating_sub(1) / 3) as u16,
             _ => compute_default_fault_bound(voter_count),
         });
-        if matches!(self, StormProofs | StormMixed | StormSilent) && cluster.sites.is_none() {
+        if matches!(self, StormProofs | StormMixed | StormSilent) && !cluster.has_sites() {
             cluster.sites = Some(voter_count.clamp(1, u16::MAX.into()) as u16);
             cluster.site_round_trip_ms = Some(2 * options.link_delay_ms);
         }
@@ -188,6 +199,8 @@ impl DrillName {
             LimitedLinks => limited_links::carry_load(drill),
             SaturatedLinks => limited_links::refuse_excess(drill),
             SlowSite => limited_links::slow_down_site(drill),
+            RemoteMinority => wide_area::kill_near_voter(drill),
+            LongerRoute => wide_area::lengthen_routes(drill),
             FloorAdmit => floor::halt_and_resume(drill, Resolution::Admit),
             FloorReadmit => floor::halt_and_resume(drill, Resolution::Readmit),
             Churn => churn::miss_epochs(drill),

@@ -75,11 +75,10 @@ pub fn refuse_excess(drill: &Drill<'_>) -> Result<()> {
 /// The links of the leader's site lose four fifths of their rate, and then regain it.
 pub fn slow_down_site(drill: &Drill<'_>) -> Result<()> {
     let (cluster, options) = (drill.cluster, &drill.options.new_cluster);
-    let (site_count, mbit_s) =
-        options.sites.zip(options.link_mbit_s).context("the drill needs limited links")?;
-    let (site_count, leader) = (usize::from(site_count), cluster.find_leader()?);
+    let mbit_s = options.link_mbit_s.context("the drill needs limited links")?;
+    let slow_site = options.find_site(cluster.find_leader()?);
     let (slow_banks, other_banks): (Vec<_>, Vec<_>) =
-        cluster.banks.iter().partition(|&bank| bank % site_count == leader % site_count);
+        cluster.banks.iter().partition(|&&bank| options.find_site(bank) == slow_site);
     let set_rates = |mbit_s: f64| {
         let time_us = drill.events.add_event(format!("banks {slow_banks:?}: {mbit_s} Mbit/s"));
         slow_banks.iter().try_for_each(|&bank| cluster.set_link_rate(bank, mbit_s)).map(|()| time_us)

@@ -11,6 +11,7 @@ mod outages;
 mod slow_nodes;
 mod storm;
 mod strategy;
+mod wide_area;
 
 use std::{collections::BTreeMap, fmt, path::PathBuf, sync::Arc, time::Duration};
 

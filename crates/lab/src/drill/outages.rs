@@ -18,7 +18,7 @@ pub fn fail_leader(drill: &Drill<'_>, action: Action, limit_ms: f64) -> Result<(
     drill.hold_state();
     let successor = drill.cluster.find_leader()?;
     drill.require(successor != leader, format!("bank {successor} leads instead of bank {leader}"));
-    let limit_ms = if drill.options.new_cluster.sites.is_some() { 500.0 } else { limit_ms };
+    let limit_ms = if drill.options.new_cluster.has_sites() { 500.0 } else { limit_ms };
     drill.measure_longest_wait(fault_us, Some(limit_ms));
     drill.apply_action(if action == Action::Pause { Action::Resume } else { Action::Restart }, &[leader])?;
     drill.wait_until_ready(&[leader])
