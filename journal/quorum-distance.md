@@ -25,10 +25,12 @@ The figures are simulated. "Wide-area seeds" are 120 drawn loads with one change
 |---|---|---|
 | 0.5.0: a minimum that rises by an eighth of each sample | 1 of 24 seeds | 1 of 16 |
 | The least of six samples | 8 of 24 | 8 of 16 |
-| The first, within one and two times the second (chosen) | 0 of 16 | 1 of 16 |
+| The first, within one and two times the second (chosen) | 0 of 16 | 1 of 16, with [a longer wait for late voters](bugs/scenarios-that-passed-by-their-seed.md), which gives the row above 2 |
 
 Slow links rely on a distance that includes the usual delay of a packet. The upper bound keeps a busy host from looking like a remote one, which matters more now that the timeout and the choice of wide-area routing follow a higher quantile.
 A raise uses the least of six, because it selects among the greatest values.
+
+With the chosen rules and the [fix for longer routes](bugs/longer-route-throttles-lanes.md), all 120 wide-area seeds pass. Without that fix, the third option failed one more of them than with it.
 
 ## Cost and limits
 
@@ -36,3 +38,4 @@ A raise uses the least of six, because it selects among the greatest values.
 - Liars that delay their pongs can raise the distance to that of the farthest correct voter, as they could by not voting. While a correct leader's commits are late, they can raise it to the time of the quickest one.
 - A liar that votes in time once in each 300 ms is not detected, and the backoff alone must cover its slow commits. That was not measured.
 - With a withholder, followers adapt only after f + 1 leaders or their own term. With 3 + 1 voters at 200 ms and terms of 4 s, the rate was 60% of the load for about 7 s.
+- Without lanes, only pings show a longer route, and six rounds take 20 s with 65 voters. The timeout follows the median within a second, though. When each way rose by 60 ms, those voters carried their 1,000 batches/s again after a second, with a p50 of 720 ms that had fallen to 510 after 19 s.

@@ -20,5 +20,8 @@ A median needs most voters, so liars cannot cause a reset.
 **Cost.** The rate still dips for two to four seconds after the rise. Another application's constant queue on the link counts as a route, so the lanes no longer yield to it for minutes.
 A rise below the target of a lane that is full still waits for the drift.
 
+A real queue can be mistaken for a route. In four simulated overloads of 60 s on 2 to 5 Mbit/s, with one seed each, that happened 0 to 24 times, most often with slow downlinks alone.
+No queue grew more than in 0.5.0: p50 ended at 0.8 to 1.2 s, against 0.7 to 1.2. The receipts were 87%, 98%, 100% and 104% of those of 0.5.0.
+
 **Tests.** `lanes_carry_their_load_after_the_routes_have_become_longer` failed without the fix, with 365 of 1,500 batches/s. `only_a_constant_delay_that_no_window_holds_is_a_longer_route` has the
-delays that must not count. The drill `longer-route` runs on real nodes.
+delays that must not count. The drill `longer-route` runs on real nodes; it was not run without the fix.

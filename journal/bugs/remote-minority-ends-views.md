@@ -15,4 +15,4 @@ and 82 views ended in 90 s. With sites 60 ms apart no view failed, but the leade
 | `a_near_voter_that_answers_pings_and_withholds_votes_does_not_count`, `a_near_voter_that_votes_just_before_the_remote_one_does_not_count` | 405 and 485 of 700 |
 | `the_credit_does_not_take_a_remote_voter_for_a_queue` | 1,051 of 1,500 |
 
-`voters_that_delay_their_pongs_do_not_lengthen_the_timeout` and `peers/distance/tests.rs` check what liars must not achieve. The drill `remote-minority` runs the crash on real nodes.
+`voters_that_delay_their_pongs_do_not_lengthen_the_timeout` and `peers/distance/tests.rs` check what liars must not achieve. The drill `remote-minority` runs the crash on real nodes; it was not run without the fix.

@@ -15,5 +15,5 @@
 
 **Failed.** Denying a window its growth after a sample of twice the target left 4 of 24 bursts, because those bursts have no sample. Giving a late lane 24 KiB in each round trip instead of 8 left 8 of 32 misses by itself.
 
-**Tests.** The first now runs six seeds, of which two failed without its fix. `an_owner_holds_its_late_lane_although_its_acknowledgment_is_ahead_of_the_leader` forces the second. The third and the fourth failed on their own seeds
+**Tests.** The first now runs six seeds, of which two missed its limit on the code of 0.5.0. `an_owner_holds_its_late_lane_although_its_acknowledgment_is_ahead_of_the_leader` forces the second, and was not run without its fix. The third and the fourth failed on their own seeds
 with the new distance and without their fixes; no test forces them.
