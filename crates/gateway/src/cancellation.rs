@@ -6,16 +6,18 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use meridel_client::Client;
 use meridel_types::{
-    Batch, Cancellation, CancelledBatch, Date, Hash, MAX_CANCELLATION_DAYS, Receipt, Withdrawal,
+    Batch, Cancellation, CancelledBatch, Date, Hash, MAX_CANCELLATION_DAYS, Receipt, Withdrawal, encode,
     format_withdrawal_id,
 };
 
 use crate::{
     driver::{Driver, HaltError},
-    journal::MissingRecord,
+    journal::{MissingRecord, WithdrawnMessage},
     message::Payment,
 };
 
+/// Counts as the size after the entry, and so revokes every earlier signature. Every JSON parser reads it exactly.
+const MAX_LEDGER_SIZE: u64 = 1 << 52;
 const REVOCATION_CAUSE: &str = "the journal is new or restored, so it refuses nothing until the ledger has \
     revoked the signatures of an earlier one";
 
@@ -57,6 +59,13 @@ impl Record {
     pub fn from_revocation(min_ledger_size: u64) -> Self {
         let withdrawal = Withdrawal { min_ledger_size, message: Vec::new(), delegation: None };
         Self { withdrawal, cancelled_batches: Vec::new(), expires_at_ms: None }
+    }
+
+    /// Withdraws `message`, and revokes every signature.
+    pub fn from_withdrawal(message: &WithdrawnMessage, cancelled_batch: CancelledBatch) -> Self {
+        let withdrawal =
+            Withdrawal { min_ledger_size: MAX_LEDGER_SIZE, message: encode(message), delegation: None };
+        Self { withdrawal, cancelled_batches: vec![cancelled_batch], expires_at_ms: None }
     }
 
     /// The id covers every field but the delegation, so a repetition on the same day gets the first receipt.
@@ -108,6 +117,22 @@ impl Driver {
             receipt.entry.as_batch().is_none_or(|batch| batch.expires_at_ms < receipt.entry.time_ms);
         ensure!(!has_expired, "the record expired before it was ordered");
         Ok(self.journal.forget_revoked_signatures().await?)
+    }
+
+    /// Withdraws a due payment that no gateway has accepted, in the same entries as one that it has.
+    pub(crate) async fn withdraw_ended_copy(
+        &self,
+        payment: &Arc<Payment>,
+        time_ms: u64,
+        sender: &impl RecordSender,
+    ) -> Result<()> {
+        for form in payment.find_form_without_terms().iter().chain([&**payment]) {
+            let message = WithdrawnMessage::new(form);
+            let record = Record::from_withdrawal(&message, CancelledBatch::from_withdrawal(&form.batch));
+            self.publish_record(record, time_ms, sender).await?;
+        }
+        ensure!(self.journal.confirm_own_withdrawal(Arc::clone(payment)).await?, "the record had no effect");
+        Ok(())
     }
 
     /// Revokes every signature of a replaced journal, for the refusal of a message whose batch is unknown.

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, ops::Range};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
-use meridel_types::{CancelledBatch, Entry, Error, Outcome, encode, normalize_batch_id};
+use meridel_types::{Batch, CancelledBatch, Entry, Error, Outcome, encode, normalize_batch_id};
 
 use super::{
     Journal, StoredPayment,
@@ -116,6 +116,18 @@ fn build_hold_key(payment: &Payment, message: &Identity) -> Vec<u8> {
     Table::FirstHolds.build_key(&[&compute_signed_hash(&payment.batch).0, &encode(&stated_times)])
 }
 
+/// The same for either value of `atomic` and every spelling of the id.
+fn build_form_key(batch: &Batch, message: &Identity) -> Vec<u8> {
+    let form = Batch { atomic: false, batch_id: normalize_batch_id(&batch.batch_id).into(), ..batch.clone() };
+    let stated_times = message.content.as_ref().and_then(|content| content.stated_times);
+    Table::HeldForms.build_key(&[&compute_signed_hash(&form).0, &encode(&stated_times)])
+}
+
+/// Its record exists once a file of `meridel submit` has waited, which can then reach the gateway as a new payment.
+fn build_submit_hold_key() -> Vec<u8> {
+    Table::HeldForms.build_key(&[])
+}
+
 /// Returns the ledger size of the first check that has held the message.
 pub(super) fn find_first_hold(
     records: Records,
@@ -132,10 +144,16 @@ pub(super) fn record_hold(
     message: &Identity,
     ledger_size: u64,
 ) -> Result<()> {
-    let key = build_hold_key(payment, message);
-    if records.find_value_length(&key)?.is_none() {
-        records.put_value(&key, &ledger_size)?;
-        schedule_deletion(records, Table::DelayedDeletions, get_deletion_ms(payment), &[key])?;
+    if payment.origin.is_none() {
+        records.put_value(&build_submit_hold_key(), &())?;
+    }
+    let outright = payment.find_form_without_terms();
+    let form_keys = outright.iter().chain([payment]).map(|form| build_form_key(&form.batch, message));
+    for key in form_keys.chain([build_hold_key(payment, message)]) {
+        if records.find_value_length(&key)?.is_none() {
+            records.put_value(&key, &ledger_size)?;
+            schedule_deletion(records, Table::DelayedDeletions, get_deletion_ms(payment), &[key])?;
+        }
     }
     Ok(())
 }
@@ -205,13 +223,15 @@ pub(super) fn find_ended_repetition(
     // This is the only search for nearly every payment.
     if sequence >= Some(records.find_value(&Table::EndingSequence.build_key(&[]))?.unwrap_or(0))
         && payment.origin.is_some()
+        && records.find_value_length(&build_submit_hold_key())?.is_none()
     {
         return Ok(None);
     }
     let signed_size = find_signed_ledger_size(records, compute_signed_hash(&payment.batch))?;
+    let held_size: Option<u64> = records.find_value(&build_form_key(&payment.batch, message))?;
     let acceptance = Acceptance {
         sequence,
-        ledger_size: find_first_hold(records, payment, message)?.into_iter().chain(signed_size).min(),
+        ledger_size: held_size.into_iter().chain(signed_size).min(),
         time_ms: payment.origin.as_ref().map(|origin| origin.accepted_at_ms),
     };
     if sequence.is_none() && acceptance.ledger_size.is_none() {

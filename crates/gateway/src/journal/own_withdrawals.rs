@@ -1,6 +1,8 @@
 //! The withdrawals that this journal has answered for. The ledger must stop their copies for good: those of a leg
 //! also without its terms, and all of them also after a new payment key.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use meridel_types::{Batch, CancelledBatch, Date, Error, MAX_CANCELLED_BATCH_COUNT, PublicKey, encode};
 
@@ -22,6 +24,16 @@ impl Payment {
 }
 
 impl Journal {
+    /// Returns whether the index has the withdrawal of `payment`, which this journal then answers for.
+    pub(crate) async fn confirm_own_withdrawal(&self, payment: Arc<Payment>) -> Result<bool, Error> {
+        let confirm =
+            move |records: Records| match is_withdrawn(records, &payment, &payment.compute_identity())? {
+                true => record_own_withdrawal(records, &payment).map(|()| true),
+                false => Ok(false),
+            };
+        self.database.run_operation(confirm).await
+    }
+
     /// Returns the next cancellations that were not recorded under `payment_key`, apart from those whose last date
     /// precedes `min_date`. Call [`Self::mark_cancellations_recorded`] once the ledger has them.
     pub(crate) async fn list_unrecorded_cancellations(

@@ -423,3 +423,34 @@ fn cancellation_ends_the_copy_for_which_submit_has_waited() {
     bank.run_json("queue cancel --batch-id original --config client.toml");
     assert_eq!([&copy, &afterwards].map(submit), ["DS02", "AM04"].map(|code| Answer::Rejected(code.into())));
 }
+
+#[test]
+fn copy_for_which_submit_has_waited_stays_withdrawn_by_every_route() {
+    let bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let gateway = bank.start_gateway(0).unwrap();
+    let send = |sender, message: &Message| {
+        bank.send_message(sender, &gateway.url, message, SendOptions::default()).remove(0)
+    };
+    let create_ended_copy = |index| {
+        let payment = Payment { amount: 1_000_000_000_000, ..Payment::new(index) };
+        let [original, copy] = ["original", "copy"].map(|name| {
+            Message::new(&format!("{name}-{index}"), bank.get_date(), Format::Csv, vec![payment.clone()])
+        });
+        fs::write(bank.get_path("original.csv"), original.to_text()).unwrap();
+        bank.run_json("submit original.csv --queue --config client.toml");
+        assert_eq!(send(SUBMIT, &copy), Answer::Pending);
+        bank.run_json(&format!("queue cancel --batch-id original-{index} --config client.toml"));
+        copy
+    };
+    let expected = Answer::Rejected("DS02".into());
+    // Once `submit` has reported the withdrawal, the ledger has it for another journal.
+    let copy = create_ended_copy(0);
+    for sender in [SUBMIT, Sender::Submit(Host::Second), Sender::Gateway] {
+        assert_eq!(send(sender, &copy), expected, "{sender:?}");
+    }
+    assert_eq!(send(Sender::Gateway, &create_ended_copy(1)), expected);
+    let text = create_ended_copy(2).to_text();
+    let url = format!("{}/v1/payments?atomic=true&format=pacs002&wait_ms=60000", gateway.url);
+    let (_, report) = call_gateway(&url, Some(("text/csv", text.as_bytes()))).unwrap();
+    assert!(report.contains("DS02"), "{report}");
+}
