@@ -8,6 +8,10 @@ use crate::message::Payment;
 /// Bounds how long a mistyped year occupies the gateway.
 pub(super) const MAX_HOLD_DAYS: u64 = 366;
 
+/// A return must be signed while the index still has each return since its acceptance, which is for 90 days.
+/// The rest of that period is for its date window.
+const MAX_RETURN_HOLD_DAYS: u64 = 80;
+
 pub(super) enum Timing {
     Due,
     Early(Rejection),
@@ -19,6 +23,15 @@ pub(super) enum Timing {
 
 pub(super) fn check_times(payment: &Payment, ledger_time_ms: u64) -> Timing {
     let Payment { batch, window, .. } = payment;
+    let accepted_at_ms = payment.origin.as_ref().map_or(ledger_time_ms, |origin| origin.accepted_at_ms);
+    if window.get_earliest_ms() > accepted_at_ms.min(ledger_time_ms) + MAX_RETURN_HOLD_DAYS * DAY_MS
+        && batch.transfers.iter().any(|transfer| transfer.find_returned_uetr().is_some())
+    {
+        return Timing::Unorderable(Reason::FutureSettlementDate.with(format!(
+            "the return is due on {}, expected at most {MAX_RETURN_HOLD_DAYS} days after it is sent",
+            Date::from_unix_ms(window.get_earliest_ms())
+        )));
+    }
     match window.check_time(ledger_time_ms) {
         Err(rejection) if window.get_earliest_ms() > ledger_time_ms + MAX_HOLD_DAYS * DAY_MS => {
             Timing::Unorderable(

@@ -2,7 +2,7 @@
 
 use meridel_index::HistoryIndex;
 use meridel_iso20022::Reason;
-use meridel_types::{BankId, Batch, testing::get_euro};
+use meridel_types::{BankId, Batch, Transfer, testing::get_euro};
 
 use crate::fixture::*;
 
@@ -63,17 +63,18 @@ fn credit_is_returned_once_to_its_debtor_and_at_most_in_full() {
 fn only_a_new_return_needs_the_history_and_a_recent_original() {
     let mut cluster = Cluster::start_at_noon();
     cluster.submit_batch(cluster.build_batch("credits", &[(1, 500), (2, 500), (3, 500), (4, 500)]));
-    let (gateway, early, held) =
-        (cluster.start_gateway(1), build_return("early", 1, 5, 0), build_return("held", 2, 5, 91));
-    assert_answer(&gateway, &early, (200, "ACSC"));
+    let (early, held) = (build_return("early", 1, 5, 0), build_return("held", 2, 5, 91));
+    assert_answer(&cluster.start_gateway(1), &early, (200, "ACSC"));
+    cluster.advance_clock(12 * DAY_S);
+    let gateway = cluster.start_gateway(1);
     assert_answer(&gateway, &held, (202, "PDNG"));
     cluster.devnet.stop_all().unwrap();
     assert_answer(&gateway, &early, (200, "ACSC"));
     assert_answer(&gateway, &held, (202, "PDNG"));
-    assert_eq!(gateway.post_xml("", &build_return("new", 3, 5, 0)).to_error(), (503, "unavailable".into()));
+    assert_eq!(gateway.post_xml("", &build_return("new", 3, 5, 12)).to_error(), (503, "unavailable".into()));
     drop(gateway);
 
-    cluster.advance_clock(89 * DAY_S);
+    cluster.advance_clock(77 * DAY_S);
     let gateway = cluster.start_gateway(1);
     assert_answer(&gateway, &build_return("again", 1, 5, 89), (409, "AM05"));
     assert_answer(&gateway, &build_return("new", 3, 5, 89), (200, "ACSC"));
@@ -91,6 +92,31 @@ fn only_a_new_return_needs_the_history_and_a_recent_original() {
         assert_answer(&gateway, &message, expected);
     }
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE + 500);
+}
+
+/// The journal forgets another client's return after 90 days, so no return may be held that long.
+#[apply(register_test!)]
+fn held_return_is_not_paid_after_another_client_has_returned_the_credit() {
+    let mut cluster = Cluster::start_at_noon();
+    cluster.submit_batch(cluster.build_batch("credits", &[(1, 500), (2, 500)]));
+    let (longest, distant) = (build_return("longest", 1, 5, 80), build_return("distant", 2, 5, 95));
+    let gateway = cluster.start_gateway(1);
+    assert_answer(&gateway, &longest, (202, "PDNG"));
+    let distant_answer = gateway.post_xml("", &distant);
+    drop(gateway);
+    let (client, runtime) = (cluster.open_client(1), tokio::runtime::Runtime::new().unwrap());
+    let build_transfer =
+        |number| Transfer::from_return(build_uetr(number), BankId::from_devnet_index(0), get_euro(), 500);
+    let batch = client.build_batch("back", get_date(), false, [1, 2].map(build_transfer).into());
+    let batch = Batch { expires_at_ms: get_later_date(1).get_start_ms(), ..batch };
+    runtime.block_on(client.submit_batch(&client.sign_batch(batch).unwrap())).unwrap();
+    for (day_count, message) in [(80, &longest), (15, &distant)] {
+        cluster.advance_clock(day_count * DAY_S);
+        let gateway = cluster.start_gateway(1);
+        let answer = gateway.post_xml("", message);
+        assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE, "{answer:?}");
+    }
+    assert_eq!((distant_answer.status, distant_answer.list_codes().concat().as_str()), (422, "DT04"));
 }
 
 #[apply(register_test!)]
