@@ -1,0 +1,60 @@
+# Testing that a withdrawn or cancelled payment stays unpaid
+
+## The problem
+
+Every round found new wrong payments where the queue, trades and cancellations meet the checks for repetition. The
+[first randomized test](payment-tests.md) has none of those operations, and it passed on 0.5.0. It is unchanged.
+`crates/cli/tests/cli/payment_safety/identity` adds them. A model wrote its checks from the documents and the
+[rules](payment-identity.md), not from the gateway's code.
+
+## Design
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Each ordered batch needs a source: a request with its content that nothing has ended | Predict the state of each payment | A prediction needs the timing, and repeats the gateway's logic. An unknown answer just leaves a source in force. |
+| A stopped message is a violation once it is ordered, also as `queued` or `insufficient_funds` | Only if it settles | No script needs funds or a counter-leg at the right moment |
+| Sixteen seeds share a cluster, each as a member without a node | A cluster for each | About 2.5 s of processor time and 2 to 4 s of elapsed time for a seed. Clock changes are common to the cluster, so the seed's quotient selects them. |
+| An episode has a focus: copies, a race, returns or none | Uniform draws | On 0.5.0, uniform draws broke rule 2 in 3 of 160 seeds, rule 3 in 2, and returned no credit twice. With a focus it was about 20, 15 and 4 of 128. |
+| A relay delays single frames with transfers | Delay the connection | Reads and withdrawals pass the signed batch, which also outlives its sender |
+| Shrinking runs its candidates as banks of one cluster | One at a time | One failing seed shrank to 5 steps in 88 s |
+
+## On 0.5.0
+
+Of seeds 0 to 127, 110 fail.
+
+| Violation | Seeds |
+|---|---|
+| Rule 1: a withdrawn message is ordered; a cancelled one | 79; 15 |
+| Rule 2: a copy from before a cancellation is ordered; from before a withdrawal | 15; 1 |
+| Rule 2: such a copy is paid when it is sent again | 10; 12 |
+| Rule 3: two spellings of an id are ordered | 19 |
+| Rule 4: a token exceeds `daily_amount`; `transfer_amount`; a credit is returned twice | 35; 9; 1 |
+| AG09 for a valid return | 1 |
+
+Wrong variants 70 to 74 revert rules 1 to 4 one at a time. The 32 seeds of CI caught each, in one run of `mutants/run 7`.
+
+## What it found in the fixes
+
+| Find | State |
+|---|---|
+| A library paid a cancelled transfer under another spelling of its id | [Fixed](bugs/copy-paid-after-withdrawal.md), unless a library has cancelled it |
+| A delayed batch of the replaced journal took a token over its `daily_amount` | Fixed: the journal revokes it before the first charge |
+| A return that was held for 95 days [returned a credit again](bugs/held-return-outlasts-other-return.md) | Fixed |
+| A restore under 0.5.0 and an upgrade on the same day renew `daily_amount` | Open. With `MERIDEL_TEST_OLD_PROGRAM`, 7 of 192 seeds exceeded the limit, and the three that were read had this cause. |
+
+Seeds 0 to 1,999 pass on commit d85f20ee, at load averages of 90 to 230. They had 5,099
+withdrawals, 3,446 cancelled and 24,288 settled transfers, 19,285 answers of `withdrawn`, and 20,117 unknown results. The double return came in seed 2,001,
+so such a run leaves rare faults undetected.
+
+## Wrong guesses of the model
+
+- A retry may state or omit a value date that equals the batch's date.
+- A pacs message with UETRs is the same under a new `CreDtTm`, but a CSV file under a new `date` is a correction.
+- A message without an id gets another generated id with the other `atomic`. Withdrawing that copy leaves the original payable.
+- A repetition without the UETR or the terms is refused as DU03, not withdrawn, so its id stays free.
+
+## What it leaves out
+
+- The parts of rule 4 that need thousands of records: the cancellation filter under a new key or many members, and a freeze after a reset. The ledger's tests have them.
+- Python, halts, and two requests of one bank at the same instant. Only delayed and pending payments overlap with later operations.
+- A library's copy under another spelling after a library's cancellation, and a copy in another journal after a withdrawal. The documents state both.
