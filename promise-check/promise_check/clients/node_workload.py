@@ -18,7 +18,7 @@ from promise_check.formats.batches import (
 from promise_check.http_client import send_request
 from promise_check.json_types import JsonObject
 from promise_check.limits import DRAIN_TIMEOUT_S
-from promise_check.runtime import join_threads, wait_until
+from promise_check.runtime import join_threads, scale_timeout, wait_until
 from promise_check.specification import CURRENCIES, MAX_WAITING_AMOUNT
 
 
@@ -373,7 +373,7 @@ class Workload(NodeClient):
             [(node, batch) for node in generator.sample(self.cluster.nodes, 2) for batch in batches], 4
         )
 
-    def repeat_pending_batches(self, generator: random.Random) -> None:
+    def repeat_pending_batches(self, generator: random.Random, timeout_s: float = 1) -> None:
         """Submits up to 500 pending batches again, if their date window contains the clients' day."""
         submissions, day, now_ms = [], self.get_day(), int(self.get_time() * 1000)
         if day != self.closed_day:
@@ -406,7 +406,7 @@ class Workload(NodeClient):
                     )
                 )
         self.operation_counts["repeat"] += len(submissions)
-        self.stream_batches(submissions, 1)
+        self.stream_batches(submissions, timeout_s)
 
     def run_periodically(self, action: Callable[[random.Random], object], interval_s: float) -> None:
         generator = random.Random(f"{self.seed}-{action.__name__}")
@@ -470,7 +470,7 @@ class Workload(NodeClient):
         generator = random.Random(f"{self.seed}-drain")
 
         def is_drained() -> bool:
-            self.repeat_pending_batches(generator)
+            self.repeat_pending_batches(generator, scale_timeout(5))
             return not self.pending_batches
 
         wait_until(is_drained, DRAIN_TIMEOUT_S)
