@@ -9,7 +9,7 @@ Model testers found wrong payments and refusals in 0.5.0 that no client could pr
 | Normalize ids in the ledger | Rejected: a library's `42` and `042` are two payments today, and old id records would need a second key |
 | `requires_streak` for numeric ids | Rejected: a busy second client would starve them |
 | A stale history check, unless the signer's streak covers it (the prototype) | Rejected: the gateway must forget an overtaken signature, and would have to know who signed the other spelling to know that it is overtaken |
-| A stale history check, whoever signed the other spelling | Chosen. A canonical id costs one more lookup, and no record |
+| A stale history check, whoever signed the other spelling | Chosen. It costs one more lookup, and a record for a day. Saving the record of a canonical id [made validity differ between nodes](bugs/synced-node-disagrees-on-spelling.md) |
 
 A table of 0.5.0 has no spellings, while one that was rebuilt or synced has them all. So a check from before the upgrade's position is stale for any numeric id, and no answer depends on an earlier record.
 

@@ -10,8 +10,8 @@ use meridel_sim::{
     SECOND_US, Violation, get_bank,
 };
 use meridel_types::{
-    Accusation, Batch, BatchResult, DEFAULT_VALIDITY_MS, Date, EntryBody, ErrorCode, HistoryCheck, Item,
-    MAX_AMOUNT, MAX_MOTION_VALIDITY_MS, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome,
+    Accusation, Batch, BatchResult, DAY_MS, DEFAULT_VALIDITY_MS, Date, EntryBody, ErrorCode, HistoryCheck,
+    Item, MAX_AMOUNT, MAX_MOTION_VALIDITY_MS, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome,
     RULES_VERSION, StatementKind, Transfer, Uetr, WorkUnit,
     api::{Request, Response, Verdict},
 };
@@ -105,6 +105,37 @@ fn a_node_that_synced_from_a_snapshot_knows_the_spellings_of_ids() -> TestResult
         );
     }
     assert_eq!(commit_item(&mut cluster, 3, &complete)?.0, ledger_size);
+    Ok(())
+}
+
+/// Only the nodes that have executed the first entry of `42` know its position. `settle` fails if any node disagrees.
+#[test]
+fn synced_nodes_agree_on_a_spelling_whose_conflicts_outlast_the_window() -> TestResult {
+    for synced_nodes in [&[3][..], &[2, 3]] {
+        let mut config = build_config(4, 1);
+        config.settings.snapshot_distance = 1;
+        let mut cluster = Cluster::new(config, 1);
+        cluster.start_and_settle()?;
+        assert_eq!(commit_payment(&mut cluster, 0, "42", 1)?, Outcome::Settled);
+        cluster.commit_batch(1, "also before the window")?;
+        let ledger_size = cluster.get_ledger_size() as u64;
+        for uetr_byte in 2..5 {
+            cluster.skip_time(4 * DAY_MS);
+            let conflict = build_payment(&cluster, "42", uetr_byte, 0);
+            let (_, body) = commit_item(&mut cluster, 0, &conflict)?;
+            assert!(matches!(body, EntryBody::Batch { result: BatchResult::Conflict, .. }), "{body:?}");
+        }
+        for &node in synced_nodes {
+            sync_from_snapshot(&mut cluster, node)?;
+        }
+        let (batch, expected_position) = (cluster.build_batch(0, "042", 2), cluster.get_ledger_size() as u64);
+        let history_check = Some(HistoryCheck { ledger_size, date: batch.date });
+        let item = cluster.sign_batch(Batch { history_check, ..batch });
+        for node in 0..4 {
+            assert_eq!(commit_item(&mut cluster, node, &item)?.0, expected_position);
+        }
+        cluster.settle()?;
+    }
     Ok(())
 }
 
