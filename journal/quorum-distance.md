@@ -38,4 +38,5 @@ With the chosen rules and the [fix for longer routes](bugs/longer-route-throttle
 - Liars that delay their pongs can raise the distance to that of the farthest correct voter, as they could by not voting. While a correct leader's commits are late, they can raise it to the time of the quickest one.
 - A liar that votes in time once in each 300 ms is not detected, and the backoff alone must cover its slow commits. That was not measured.
 - With a withholder, followers adapt only after f + 1 leaders or their own term. With 3 + 1 voters at 200 ms and terms of 4 s, the rate was 60% of the load for about 7 s.
+  With 24 + 7 voters and seven withholders, it was 60% for 17 s, in which 19 views ended. `known_issue_near_voters_that_withhold_votes_end_views_until_f_plus_1_leaders_have_led` shows that. After a crash, those voters refused nothing and kept their view.
 - Without lanes, only pings show a longer route, and six rounds take 20 s with 65 voters. The timeout follows the median within a second, though. When each way rose by 60 ms, those voters carried their 1,000 batches/s again after a second, with a p50 of 720 ms that had fallen to 510 after 19 s.

@@ -17,7 +17,7 @@ A median needs most voters, so liars cannot cause a reset.
 | Reset the queue that a node reports to its peers | Not built: an idle node would hide the queue that a busy one holds. The subtracted part stays local. |
 | Omit staged downloads from the holders | `concurrent_downloads_do_not_overflow_a_link_of_2_mbit_s` failed. |
 
-**Cost.** The rate still dips for two to four seconds after the rise. Another application's constant queue on the link counts as a route, so the lanes no longer yield to it for minutes.
+**Cost.** The rate still dips after the rise: for 5 s with 31 simulated voters at peak. Another application's constant queue on the link counts as a route, so the lanes no longer yield to it for minutes.
 A rise below the target of a lane that is full still waits for the drift.
 
 A real queue can be mistaken for a route. In four simulated overloads of 60 s on 2 to 5 Mbit/s, with one seed each, that happened 0 to 24 times, most often with slow downlinks alone.

@@ -12,6 +12,7 @@
 **Cost.** Six files on 10 Mbit/s take 26 s instead of 25, and over the test's 30 s in 2 of 24 seeds. A liar that claims other listed batches late can use up the leader's whole wait of 16 s for 2 MB.
 
 **Open.** The remaining misses of the second test are single view changes, when the quorum needs either the liar or the slow voter. That of the third is a message of just over 48 KiB. Neither was traced.
+Nor was `sixty_five_voters_on_10_mbit_s_carry_their_load_again_after_a_pause_of_the_leader`, which misses on 2 of 8 seeds, as in 0.5.0.
 
 **Failed.** Denying a window its growth after a sample of twice the target left 4 of 24 bursts, because those bursts have no sample. Giving a late lane 24 KiB in each round trip instead of 8 left 8 of 32 misses by itself.
 

@@ -120,3 +120,21 @@ fn idle_members_do_not_make_the_leader_drop_handoffs() -> TestResult {
     assert!(last.latencies.max_us < 400 * MILLISECOND_US, "{report}");
     Ok(())
 }
+
+/// A follower trusts the late commits only of f + 1 leaders, and views fail until then. See journal/quorum-distance.md.
+#[test]
+#[should_panic(expected = "commit after the first 5 s")]
+fn known_issue_near_voters_that_withhold_votes_end_views_until_f_plus_1_leaders_have_led() {
+    let plan = WideAreaPlan {
+        change: Change::WithheldVotes,
+        faulty_nodes: (0..7).collect(),
+        leader_term_ms: 30_000,
+        ..WideAreaPlan::with_remote_site(31, 7, 100)
+    };
+    let mut cluster = start_plan(&plan).unwrap();
+    plan.apply_change(&mut cluster);
+    let options = LoadOptions { batches_per_s: 2_000, duration_s: 9, ..plan.build_load_options() };
+    let report = cluster.run_load(&options, |_, _| Ok(())).unwrap();
+    let rate = report.seconds[5..].iter().map(|second| second.committed_count).sum::<u64>() / 4;
+    assert!(rate >= 1_700, "{rate} of 2,000 batches/s commit after the first 5 s: {report}");
+}
