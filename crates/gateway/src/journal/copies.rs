@@ -61,6 +61,18 @@ impl Journal {
         self.database.run_operation(find).await
     }
 
+    pub(crate) async fn has_suspended_copy(&self, message: Identity) -> Result<bool, Error> {
+        let find = move |records: Records| {
+            for copy in KnownReader::new(records, None).list_open_copies(&message)? {
+                if is_pending_and(records, copy.sequence, Pending::is_suspended)? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        self.database.run_operation(find).await
+    }
+
     /// Returns the refusal of `message` if the index has other content under its id.
     pub(crate) async fn find_ordered_conflict(&self, message: Identity) -> Result<Option<Refusal>, Error> {
         let find = move |records: Records| {

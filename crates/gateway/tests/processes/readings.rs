@@ -55,8 +55,9 @@ fn held_test_message_is_suspended_once_test_messages_are_no_longer_accepted() {
     std::fs::write(&path, format!("accept_test_messages = true\n{config}")).unwrap();
     let gateway = cluster.start_gateway(0);
     let service = "<PmtTpInf><SvcLvl><Prtry>TEST</Prtry></SvcLvl></PmtTpInf>";
-    for message in [build_dated("first", 1, 1, 1), add_elements(&build_dated("test", 2, 9, 1), service)] {
-        assert_eq!(gateway.post_xml("", &message).status, 202);
+    let messages = [build_dated("first", 1, 1, 1), add_elements(&build_dated("test", 2, 9, 1), service)];
+    for message in &messages {
+        assert_eq!(gateway.post_xml("", message).status, 202);
     }
     drop(gateway);
     std::fs::write(&path, config).unwrap();
@@ -64,6 +65,8 @@ fn held_test_message_is_suspended_once_test_messages_are_no_longer_accepted() {
     let gateway = cluster.start_gateway(0);
     assert_eq!(wait_for_codes(&gateway, "first"), "ACSC");
     assert_eq!(gateway.get_path("/v1/payments/test?wait_ms=1000").status, 202);
+    let retry = gateway.post_until_available(&messages[1]);
+    assert_eq!((retry.status, retry.list_codes().concat().as_str()), (422, "NARR"), "{retry:?}");
     assert_suspended(&gateway, &["test"]);
     assert_eq!(gateway.confirm_withdrawal("test"), 200);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);

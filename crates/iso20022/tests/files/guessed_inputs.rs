@@ -19,12 +19,14 @@ fn test_bic_of_no_member_marks_a_test_on_a_live_ledger() {
         let options = ParseOptions { accepts_test_messages, ..ParseOptions::default() };
         parse_payment_file(message.replace("B001ZZT0", signer).as_bytes(), &options, &build_directory(signer))
     };
-    let add_header = |name: &str, bic: &str| {
-        let address = format!("<{name}><FIId><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></FIId></{name}>");
+    let add_address = |address: &str| {
         build_envelope(
             &format!("<AppHdr xmlns='urn:iso:std:iso:20022:tech:xsd:head.001.001.02'>{address}</AppHdr>"),
             PACS009,
         )
+    };
+    let add_header = |name: &str, bic: &str| {
+        add_address(&format!("<{name}><FIId><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></FIId></{name}>"))
     };
     let add_sender = |sender: &str| {
         let header = format!("<Header><Message><Sender>{sender}</Sender></Message></Header>");
@@ -34,6 +36,10 @@ fn test_bic_of_no_member_marks_a_test_on_a_live_ledger() {
         add_header("Fr", "AAAADEF0"),
         add_header("To", "bbbbfrp0xxx"),
         add_header("Fr", "AAAADEF0500"),
+        add_header("Fr", "<!--x-->AAAADEF0"),
+        add_header("Fr", "AAAA<!--x--><![CDATA[DEF]]>&#48;"),
+        add_address("<From><Type>BIC</Type><Id>AAAADEF0</Id></From>"),
+        add_address("<From><Type>DN</Type><Id>o=aaaadef0,o=swift</Id></From>"),
         add_sender("<BIC12>AAAADEF0AXXX</BIC12>"),
         add_sender("<DN>ou=xxx,o=aaaadef0,o=swift</DN>"),
     ] {
@@ -43,6 +49,13 @@ fn test_bic_of_no_member_marks_a_test_on_a_live_ledger() {
     }
     for bic in ["AAAADEFF", "B002ZZT0", "CCCCGB20", "12345670"] {
         parse("AAAADEFF", &add_header("Fr", bic), false).unwrap();
+    }
+    for content in [
+        "<FIId><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId><BrnchId><Id>BRANCH10</Id></BrnchId></FIId>",
+        "<FIId><FinInstnId><Othr><Id>BRANCH00042</Id></Othr></FinInstnId></FIId>",
+        "<Type>NAME</Type><Id>BRANCH10</Id>",
+    ] {
+        parse("AAAADEFF", &add_address(&format!("<Fr>{content}</Fr>")), false).unwrap();
     }
 }
 
