@@ -18,7 +18,7 @@ use crate::{
 
 /// Counts as the size after the entry, and so revokes every earlier signature. Every JSON parser reads it exactly.
 const MAX_LEDGER_SIZE: u64 = 1 << 52;
-const REVOCATION_CAUSE: &str = "the journal is new or restored, so it refuses nothing until the ledger has \
+const REVOCATION_CAUSE: &str = "the journal is new or restored, and the ledger has not yet \
     revoked the signatures of an earlier one";
 
 /// Signs a batch without transfers, and returns its receipt. It sends nothing in a halt, since the nodes would

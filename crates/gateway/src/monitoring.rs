@@ -109,7 +109,7 @@ impl Monitor {
             Admission::Accepted(_) => ("accepted", None),
             Admission::Repeated(_) | Admission::Ordered { .. } => ("retry", None),
             Admission::Refused(refusal) => ("refused", Some(refusal.reason.get_iso_code())),
-            Admission::Declined | Admission::NeedsRevocation => ("declined", None),
+            Admission::Declined => ("declined", None),
             Admission::OverLimit(_) => ("limit_exceeded", None),
         };
         let (token, batch) = (payment.get_token_name().unwrap_or_default(), &payment.batch);

@@ -8,19 +8,23 @@ use serde::Deserialize;
 use crate::message::Totals;
 
 /// Minor units by currency. A currency that is not listed has the limit 0.
-type AmountLimits = BTreeMap<Currency, u64>;
+pub(crate) type AmountLimits = BTreeMap<Currency, u64>;
 
 #[derive(Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct TokenLimits {
     transfer_amount: Option<AmountLimits>,
     /// For the payments that are accepted in one UTC day, without their rejected transfers.
-    daily_amount: Option<AmountLimits>,
+    pub daily_amount: Option<AmountLimits>,
     pub requests_per_second: Option<NonZeroU32>,
 }
 
 /// Returns the limit if `amount` exceeds it.
-fn find_exceeded_limit(limits: &Option<AmountLimits>, currency: Currency, amount: u128) -> Option<u64> {
+pub(crate) fn find_exceeded_limit(
+    limits: &Option<AmountLimits>,
+    currency: Currency,
+    amount: u128,
+) -> Option<u64> {
     Some(limits.as_ref()?.get(&currency).copied().unwrap_or(0)).filter(|&limit| amount > limit.into())
 }
 

@@ -111,11 +111,11 @@ async fn settle_payment(journal: &Journal, parser: &FileParser, number: u64, tem
     let body = build_message(number);
     let message = parser.parse_without_members(body.as_bytes(), &ParseOptions::default()).unwrap().unwrap();
     let ledger = build_ledger(number);
-    let origin =
-        Some(Origin { token: "gateway.token".into(), accepted_at_ms: ledger.time_ms, is_charged: false });
+    let origin = Some(Origin::new("gateway.token".into(), ledger.time_ms, false));
     let payment = Arc::new(Payment { origin, ..message.payment });
     let expires_at_ms = payment.compute_expiry_ms(ledger.time_ms, 3_600_000);
     let terms = AdmissionTerms {
+        has_history: true,
         ledger_time_ms: Some(ledger.time_ms),
         expiry: Some(Expiry { time_ms: expires_at_ms, provisional_start: None }),
         allows_new: true,

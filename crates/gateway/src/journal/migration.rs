@@ -257,7 +257,7 @@ mod tests {
         let receive_currency = "USD".parse().unwrap();
         batch.trade =
             Some(Box::new(TradeTerms { trade_id: "FX".into(), receive_currency, receive_amount: 6 }));
-        let origin = Some(Origin { token: String::new(), accepted_at_ms, is_charged: false });
+        let origin = Some(Origin::new(String::new(), accepted_at_ms, false));
         let original = OriginalMessage::from_batch(&batch);
         Payment { origin, ..Payment::from_message(batch, original, SettlementWindow::default()) }
     }

@@ -114,9 +114,10 @@ impl Journal {
             }
             let mut payment = read_payment(records, &payment.batch.batch_id)?.payment;
             refund_token(records, &payment, None)?;
-            Arc::make_mut(&mut payment).origin.iter_mut().for_each(|origin| origin.is_charged = false);
-            let key = build_key(Table::Payments, &payment.batch.batch_id);
-            records.put_value(&key, &(sequence, encode_payment(&payment))).map(|()| payment)
+            if let Some(origin) = &mut Arc::make_mut(&mut payment).origin {
+                (origin.is_charged, origin.resumptions) = (false, Vec::new());
+            }
+            store_payment(records, sequence, &payment).map(|()| payment)
         };
         self.database.run_operation(remove).await
     }
@@ -188,6 +189,22 @@ impl Journal {
 /// Version 0.1.0 may have stored several spellings of one id, so the key holds the spelling too.
 fn build_key(table: Table, batch_id: &str) -> Vec<u8> {
     table.build_id_key(batch_id, batch_id.as_bytes())
+}
+
+fn store_payment(records: Records, sequence: u64, payment: &Payment) -> Result<()> {
+    records
+        .put_value(&build_key(Table::Payments, &payment.batch.batch_id), &(sequence, encode_payment(payment)))
+}
+
+/// Records the charge for `retry`, which has resumed `stored`, so that a rejection refunds it too.
+pub(super) fn record_resumption(records: Records, stored: &StoredPayment, retry: &Payment) -> Result<()> {
+    let Some(resumption) = retry.origin.clone().filter(|origin| origin.is_charged) else { return Ok(()) };
+    let mut payment = Payment::clone(&stored.payment);
+    match &mut payment.origin {
+        Some(origin) => origin.resumptions.push(resumption),
+        None => payment.origin = Some(resumption),
+    }
+    store_payment(records, stored.sequence, &payment)
 }
 
 pub(super) fn read_payment(records: Records, batch_id: &str) -> Result<StoredPayment> {
@@ -339,7 +356,11 @@ fn store_result(
         record_own_withdrawal(records, payment)?;
     }
     if result.has_rejected_transfer() {
-        refund_token(records, payment, result.get_receipt())?;
+        refund_token(
+            records,
+            &read_payment(records, &payment.batch.batch_id)?.payment,
+            result.get_receipt(),
+        )?;
     }
     result.get_receipt().iter().try_for_each(|receipt| record_transaction_ids(records, payment, receipt))?;
     let batch_id = &payment.batch.batch_id;

@@ -15,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
     keys::{Table, get_final_number},
+    provisional_charges::ChargeState,
     records::{Records, Trailing},
 };
 use crate::{ledger_time::ProvisionalStart, result::Refusal};
@@ -65,6 +66,7 @@ pub(super) enum Event {
     Resend(Option<Expiry>),
     /// Replaces an earlier decision.
     Decide(Decision),
+    SetChargeState(Option<ChargeState>),
 }
 
 /// An ordinary payment has the default.
@@ -76,6 +78,7 @@ struct Marks {
     /// Bounds the expiry.
     deadline_ms: Option<u64>,
     provisional_start: Option<ProvisionalStart>,
+    charge_state: Trailing<ChargeState>,
 }
 
 /// A payment without a result.
@@ -122,6 +125,10 @@ impl Pending {
         self.get_stage() == Stage::Decided(&Decision::Withdrawal)
     }
 
+    pub fn get_charge_state(&self) -> Option<&ChargeState> {
+        self.marks.charge_state.0.as_ref()
+    }
+
     pub fn get_expiry(&self) -> Option<Expiry> {
         Some(Expiry { time_ms: self.expires_at_ms?, provisional_start: self.marks.provisional_start })
     }
@@ -146,6 +153,7 @@ impl Pending {
                 self.set_expiry(expiry);
             }
             Event::Decide(decision) => self.marks.decision = Some(decision),
+            Event::SetChargeState(state) => self.marks.charge_state = Trailing(state),
         }
         let deadline_ms = self.marks.deadline_ms.unwrap_or(u64::MAX);
         self.expires_at_ms = self.expires_at_ms.map(|time_ms| time_ms.min(deadline_ms));

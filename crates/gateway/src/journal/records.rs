@@ -10,7 +10,14 @@ use rusqlite::Connection;
 use super::store::Store;
 
 /// The last field of a value, which journals before version 4 lack.
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Trailing<T>(pub Option<T>);
+
+impl<T> Default for Trailing<T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
 
 impl<T: BorshSerialize> BorshSerialize for Trailing<T> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {

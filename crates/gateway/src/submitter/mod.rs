@@ -120,7 +120,7 @@ impl Submitter {
     }
 
     /// Returns once no signature of a replaced journal can settle, and the index has those that did.
-    pub async fn revoke_signatures(&self) -> Result<(), meridel_types::Error> {
+    async fn revoke_signatures(&self) -> Result<(), meridel_types::Error> {
         let ledger = self.reader.scan_history().await?;
         reader::limit_read_time(self.driver.revoke_signatures(ledger.time_ms, self)).await
     }

@@ -28,6 +28,7 @@ fn daily_amount_outlasts_a_restore_and_a_lost_journal() {
     let mut cluster = Cluster::start_at_noon();
     let config = format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000");
     let post = |gateway: &Caller, batch_id, amount| {
+        wait_until(|| gateway.get_path("/healthz").status == 200);
         let mut status = 0;
         wait_until(|| {
             status = gateway.post_json("", &build_json(batch_id, &[(0, amount)])).status;
@@ -62,6 +63,74 @@ fn daily_amount_is_charged_only_once_no_lost_signature_can_settle() {
     let gateway = cluster.try_start_gateway(0, &config).unwrap();
     assert_eq!(gateway.post_json("", &build_json("new", &[(0, 1000)])).status, 200);
     assert_eq!(cluster.find_refusal_code(delayed), Some(ErrorCode::StaleHistoryCheck));
+}
+
+#[apply(register_test!)]
+fn limited_token_is_accepted_in_a_halt_and_paid_after_it() {
+    let cluster = Cluster::start_at_noon();
+    let config = format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000");
+    cluster.start_halt();
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    wait_until(|| gateway.get_path("/healthz").status == 200);
+    for (batch_id, amount) in [("first", 600), ("second", 400)] {
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(0, amount)])).status, 202);
+    }
+    drop(gateway);
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    cluster.end_halt();
+    assert!(gateway.wait_for_position("first") < gateway.wait_for_position("second"));
+}
+
+#[apply(register_test!)]
+fn payment_from_an_outage_is_refused_if_a_lost_signature_has_used_its_limit() {
+    // The second payment of the outage is a retry of the lost one, or is new too.
+    for second in [build_json("lost", &[(0, 300)]), build_json("other", &[(0, 1)])] {
+        let cluster = Cluster::start_at_noon();
+        let history_check = Some(HistoryCheck { ledger_size: cluster.get_ledger_size(), date: get_date() });
+        let config = format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000");
+        let gateway = cluster.try_start_gateway(0, &config).unwrap();
+        wait_until(|| gateway.get_path("/healthz").status == 200);
+        cluster.devnet.stop_all().unwrap();
+        for payment in [&build_json("new", &[(0, 700)]), &second] {
+            assert_eq!(gateway.post_json("wait_ms=0", payment).status, 202);
+        }
+        drop(gateway);
+        cluster.start_nodes();
+        for (batch_id, amount) in [("lost", 300), ("delayed", 200)] {
+            cluster.submit_batch(Batch { history_check, ..cluster.build_batch(batch_id, &[(0, amount)]) });
+        }
+        let gateway = cluster.try_start_gateway(0, &config).unwrap();
+        gateway.wait_for_empty_backlog();
+        let answer = gateway.get_path("/v1/payments/new");
+        assert!(answer.status == 422 && answer.text.contains("limit_exceeded"), "{answer:?}");
+        assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 500);
+        let post = |amount| gateway.post_json("", &build_json("new", &[(0, amount)])).status;
+        assert_eq!([501, 500].map(post), [403, 200]);
+    }
+}
+
+#[apply(register_test!)]
+fn withdrawal_refunds_the_token_that_has_resumed_the_payment() {
+    let cluster = Cluster::start_at_noon();
+    let path = cluster.devnet.get_node(0).get_directory().join("other.token");
+    create_private_file(&path, OTHER_TOKEN.as_bytes()).unwrap();
+    let config = CONFIG.replace("['pay.token']", "['pay.token', 'other.token']")
+        + "limits.'other.token'.daily_amount.EUR = 1000\nlimits.'pay.token'.daily_amount.EUR = 1000";
+    let start_gateway = || {
+        let gateway = cluster.try_start_gateway(0, &config).unwrap();
+        wait_until(|| gateway.get_path("/healthz").status == 200);
+        gateway
+    };
+    let (gateway, held) = (start_gateway(), build_dated("held", 1, 6, 1));
+    assert_eq!(gateway.post_xml("wait_ms=0", &held).status, 202);
+    back_up_journal(&gateway);
+    restore_journal(&cluster, gateway);
+    let gateway = start_gateway();
+    let other = Caller { token: OTHER_TOKEN, ..gateway.clone() };
+    assert_eq!(other.post_xml("wait_ms=0", &held).status, 202);
+    assert_eq!(gateway.confirm_withdrawal("held"), 200);
+    assert_eq!(other.post_json("", &build_json("other", &[(0, 1000)])).status, 200);
+    assert_eq!(gateway.post_json("", &build_json("first", &[(0, 1000)])).status, 200);
 }
 
 #[apply(register_test!)]
