@@ -22,6 +22,14 @@ pub enum SubmitFailure {
     MissingOutput,
 }
 
+/// Gives a request to one node whose answer is lost the exit code 5, and adds `advice`.
+pub fn convert_node_error(error: ClientError, advice: &str) -> anyhow::Error {
+    match error {
+        ClientError::Unknown { .. } => SubmitFailure::Unknown(format!("{error}\n{advice}")).into(),
+        error => error.into(),
+    }
+}
+
 /// Holds the batch id.
 #[derive(Debug, thiserror::Error)]
 #[error(

@@ -12,6 +12,7 @@ use meridel_types::{
 use crate::{
     connect::ClientArguments,
     describe::{format_name, format_time},
+    failure::convert_node_error,
     output::Output,
     proof::read_proof_file,
 };
@@ -52,7 +53,9 @@ async fn raise_flag(arguments: RaiseArguments, output: &Output) -> Result<()> {
         None => Accusation { accused, evidence: None },
     };
     ensure!(accusation.accused == accused, "the proof is against {}, not {accused}", accusation.accused);
-    let record = arguments.client.open_node_client().await?.raise_flag(accusation).await?;
+    let result = arguments.client.open_node_client().await?.raise_flag(accusation).await;
+    let advice = "The node may have the flag. Run the command again.";
+    let record = result.map_err(|error| convert_node_error(error, advice))?;
     output.print_result(&record, || describe_flag(&record))
 }
 

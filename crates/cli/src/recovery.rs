@@ -23,6 +23,7 @@ use crate::{
     connect::ClientArguments,
     describe::{format_banks, format_name},
     doctor::collect_node_statuses,
+    failure::convert_node_error,
     files::{check_version, create_json, read_json},
     output::{Output, print_note},
 };
@@ -290,8 +291,10 @@ async fn apply_order(arguments: ApplyArguments, output: &Output) -> Result<()> {
     let client = arguments.client.open_node_client().await?;
     let checked = CheckedOrder::read(&arguments.file, client.get_genesis())?;
     let approvals = read_approvals(&arguments.approvals, checked.order.compute_digest())?;
-    let status =
-        client.apply_recovery_order(SignedRecoveryOrder { order: checked.order.clone(), approvals }).await?;
+    let result =
+        client.apply_recovery_order(SignedRecoveryOrder { order: checked.order.clone(), approvals }).await;
+    let advice = "The order is applied if `meridel node-status` shows no data loss mark. If not, run the command again.";
+    let status = result.map_err(|error| convert_node_error(error, advice))?;
     output.print_result(
         &json!({ "tolerated_liar_count": checked.tolerated_liar_count, "node": status }),
         || {

@@ -27,7 +27,7 @@ impl ZoneReadings {
         if options.business_time_zone.is_configured() {
             return Self::default();
         }
-        let is_western = directory.get_signer().is_some_and(|bank| {
+        let is_western = directory.get_own_bank().is_some_and(|bank| {
             WESTERN_COUNTRIES.split(' ').any(|code| bank.as_bytes().get(4..6) == Some(code.as_bytes()))
         });
         let zones = [

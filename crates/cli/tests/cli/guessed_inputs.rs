@@ -37,8 +37,11 @@ fn host_time_zone_is_written_by_init_and_guards_a_value_date_without_one() {
     let date = meridel_types::Date(workspace.date.0 + 2);
     workspace
         .write_file("payment.csv", format!("creditor,currency,amount,value_date\nB002ZZT0,EUR,1,{date}\n"));
-    let stderr = String::from_utf8(run_in_zone("America/New_York", &submit).stderr).unwrap();
-    assert!(stderr.contains("set business_time_zone"), "{stderr}");
+    for option in ["", " --dry-run"] {
+        let stderr =
+            String::from_utf8(run_in_zone("America/New_York", &(submit.clone() + option)).stderr).unwrap();
+        assert!(stderr.contains("set business_time_zone"), "{option}: {stderr}");
+    }
 }
 
 #[test]
