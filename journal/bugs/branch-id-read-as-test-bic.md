@@ -8,4 +8,4 @@
 
 **Cost.** A test BIC or a distinguished name in a proprietary id marks no test.
 
-**Tests.** `test_bic_of_no_member_marks_a_test_on_a_live_ledger` and `held_test_message_is_suspended_once_test_messages_are_no_longer_accepted`. FAILNOTE
+**Tests.** `test_bic_of_no_member_marks_a_test_on_a_live_ledger` and `held_test_message_is_suspended_once_test_messages_are_no_longer_accepted`. Seen to fail without the fix.

@@ -12,4 +12,4 @@
 
 **Open.** A journal that 0.5.0 has restored on the day of the upgrade has scanned the lost batches without their totals (`known_issue_a_restore_under_0_5_0_renews_daily_amount_after_an_upgrade_on_that_day`). A usage gap in the conversion would count nothing without a second scan of that day.
 
-**Tests.** `limited_token_is_accepted_in_a_halt_and_paid_after_it`, `payment_from_an_outage_is_refused_if_a_lost_signature_has_used_its_limit` and `withdrawal_refunds_the_token_that_has_resumed_the_payment`. FAILNOTE
+**Tests.** `limited_token_is_accepted_in_a_halt_and_paid_after_it`, `payment_from_an_outage_is_refused_if_a_lost_signature_has_used_its_limit` and `withdrawal_refunds_the_token_that_has_resumed_the_payment`. Seen to fail without the fix.

@@ -6,4 +6,4 @@
 
 **Fix.** An unknown result exits 5, with advice. **Cost.** An unreachable node gives 5 too, as for the other commands.
 
-**Test.** `recovery_order_resumes_a_cluster_that_lost_more_than_f_disks`. FAILNOTE
+**Test.** `recovery_order_resumes_a_cluster_that_lost_more_than_f_disks`. Seen to fail without the fix.
