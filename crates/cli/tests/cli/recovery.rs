@@ -72,18 +72,17 @@ fn recovery_order_resumes_a_cluster_that_lost_more_than_f_disks() {
     let files = workspace.approve_file("recovery", "order.json", 0..3);
     let (too_few, _) = files.rsplit_once(' ').unwrap();
     workspace.run_failing(&format!("recovery apply {} {too_few}", get_config(2)), "insufficient_approvals");
-    devnet.get_node(2).kill();
-    for command in [format!("recovery apply {files}"), "flag raise B002ZZT0".into()] {
-        let command = format!("{command} {} --timeout-s 1", get_config(2));
-        assert_eq!(workspace.run_failing(&command, "no verified answer").exit_code, 5, "{command}");
-    }
-    devnet.get_node(2).start().unwrap();
-    devnet.get_node(2).wait_for_status(READY_TIMEOUT, |_| true).unwrap();
     workspace.run_text(&format!("recovery apply {} {files}", get_config(2)));
     devnet.wait_until_ready(READY_TIMEOUT).unwrap();
     assert_eq!(workspace.settle_payment(0, "before")["position"], 0);
     workspace.settle_payment(3, "after");
     assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 2000);
+
+    devnet.get_node(2).kill();
+    for command in [format!("recovery apply {files}"), "flag raise B002ZZT0".into()] {
+        let command = format!("{command} {} --timeout-s 1", get_config(2));
+        assert_eq!(workspace.run_failing(&command, "no verified answer").exit_code, 5, "{command}");
+    }
 }
 
 #[test]
