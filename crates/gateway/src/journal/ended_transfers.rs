@@ -1,13 +1,17 @@
 //! A withdrawal or a cancellation ends every copy of its transfers that was accepted before its entry. For such a
 //! message, the ended transfers count as if they were still open. See journal/payment-identity.md.
 
+mod time_resets;
+
 use std::{collections::BTreeSet, ops::Range};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
+use meridel_client::get_unix_ms;
 use meridel_types::{Batch, CancelledBatch, Entry, Error, Outcome, encode, normalize_batch_id};
 
+use self::time_resets::{TimeReset, list_time_resets};
 use super::{
     Journal, StoredPayment,
     claims::{get_deletion_ms, read_next_sequence},
@@ -24,6 +28,7 @@ use super::{
 use crate::{
     classification::{Known, KnownTransfer, Repetition, Status, find_repetition},
     identity::{Identity, TransferKey, compute_signed_hash},
+    ledger_time::check_ledger_time,
     message::Payment,
 };
 
@@ -42,6 +47,8 @@ struct Ending {
     sequences: Range<u64>,
     /// Whether this journal has requested the entry, so that no client had its confirmation before the scan.
     is_requested: bool,
+    /// Whether version 5 of the journal has indexed the entry, so that the end of `sequences` proves nothing.
+    is_converted: bool,
 }
 
 /// When a message was accepted.
@@ -55,15 +62,30 @@ struct Acceptance {
 }
 
 impl Ending {
-    fn covers_copy(&self, acceptance: &Acceptance, earliest_ms: u64) -> bool {
+    /// Returns the time that replaces `time_ms` if that was ahead: the `to_ms` of its reset, and until then the
+    /// local clock. No payment is signed while that clock applies, so it only postpones the end of a copy.
+    fn find_corrected_time_ms(&self, resets: &[TimeReset]) -> Option<u64> {
+        let entry_time_ms = self.time_ms + if self.is_converted { CONVERSION_MARGIN_MS } else { 0 };
+        let is_cause = |reset: &&TimeReset| {
+            self.position < reset.end_position && reset.ahead_ms.contains(&entry_time_ms)
+        };
+        let reset_ms = resets.iter().filter(is_cause).map(|reset| reset.to_ms).min();
+        reset_ms.or_else(|| check_ledger_time(self.time_ms).is_err().then(get_unix_ms))
+    }
+
+    fn covers_copy(&self, acceptance: &Acceptance, earliest_ms: u64, resets: &[TimeReset]) -> bool {
+        let corrected_ms = self.find_corrected_time_ms(resets);
+        let end_ms = corrected_ms.unwrap_or(self.time_ms);
+        // A corrected time can precede the entry, so a message from before the scan counts as a copy.
+        let is_scan_decisive = self.is_requested || (corrected_ms.is_some() && !self.is_converted);
         let &Acceptance { sequence, ledger_size, time_ms } = acceptance;
         // The estimate decides only about another client's entry, for a message that no earlier check has seen.
         let is_before = ledger_size.is_some_and(|size| size <= self.position)
             || (sequence.is_some_and(|sequence| sequence < self.sequences.end)
-                && (self.is_requested || time_ms.is_some_and(|time_ms| time_ms <= self.time_ms)));
+                && (is_scan_decisive || time_ms.is_some_and(|time_ms| time_ms <= end_ms)));
         is_before
             && sequence.is_none_or(|sequence| sequence >= self.sequences.start)
-            && earliest_ms.max(self.time_ms) == self.earliest_ms.max(self.time_ms)
+            && earliest_ms.max(end_ms) == self.earliest_ms.max(end_ms)
     }
 }
 
@@ -190,13 +212,14 @@ pub(super) fn record_withdrawn_transfers(
     if is_ended_copy(records, sequence, payment)? {
         return Ok(());
     }
+    let pending = find_pending(records, sequence)?;
     let ending = Ending {
         position,
         time_ms,
         earliest_ms: payment.window.get_earliest_ms(),
         sequences: sequence + 1..advance_ending_sequence(records)?,
-        is_requested: find_pending(records, sequence)?
-            .is_some_and(|pending| pending.has_withdrawal_request()),
+        is_requested: pending.as_ref().is_some_and(|pending| pending.has_withdrawal_request()),
+        is_converted: pending.is_none(),
     };
     let mut prepared = PreparedRecords::default();
     for (index, (key, _)) in (0u32..).zip(&payment.compute_identity().transfers) {
@@ -260,11 +283,12 @@ pub(super) fn find_ended_repetition(
                 // Version 5 of the journal stored none.
                 sequences: 0..end.unwrap_or(u64::MAX),
                 is_requested: records.find_value_length(&request_key)?.is_some(),
+                is_converted: end.is_none(),
             };
             ended.push((ending, settlement.batch_id, settlement.key));
         }
         for (ending, batch_id, key) in ended {
-            if ending.covers_copy(&acceptance, payment.window.get_earliest_ms())
+            if ending.covers_copy(&acceptance, payment.window.get_earliest_ms(), &list_time_resets(records)?)
                 && normalize_batch_id(&batch_id) != normalize_batch_id(&message.batch_id)
             {
                 let status = Status::Open { sequence: None, is_held: false };
@@ -273,4 +297,40 @@ pub(super) fn find_ended_repetition(
         }
     }
     Ok(find_repetition(message, &known))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The entry at position 5 has the time 90_000, and a reset at position 6 has corrected that to 20_000.
+    #[test]
+    fn ending_with_a_time_that_was_ahead_covers_only_earlier_copies() {
+        let resets = [TimeReset { end_position: 6, ahead_ms: 90_000..90_001, to_ms: 20_000 }];
+        for (is_converted, position, accepted_at_ms, earliest_ms, expected) in [
+            (true, 5, 10_000, 0, true),
+            (true, 5, 30_000, 0, false),
+            (true, 5, 10_000, 30_000, false),
+            (false, 5, 10_000, 15_000, true),
+            (false, 5, 30_000, 0, true),
+            (false, 5, 10_000, 30_000, false),
+            // After the reset, the same time is correct.
+            (true, 6, 30_000, 30_000, true),
+            (false, 6, 30_000, 30_000, true),
+        ] {
+            let time_ms = 90_000 - if is_converted { CONVERSION_MARGIN_MS } else { 0 };
+            let ending = Ending {
+                position,
+                time_ms,
+                earliest_ms: 0,
+                sequences: 0..2,
+                is_requested: false,
+                is_converted,
+            };
+            let acceptance =
+                Acceptance { sequence: Some(1), ledger_size: None, time_ms: Some(accepted_at_ms) };
+            let case = (is_converted, position, accepted_at_ms, earliest_ms);
+            assert_eq!(ending.covers_copy(&acceptance, earliest_ms, &resets), expected, "{case:?}");
+        }
+    }
 }

@@ -196,6 +196,40 @@ fn cancellation_by_any_client_ends_the_copies_before_it() {
     assert_eq!(gateway.get_euro_balance(), 4000);
 }
 
+#[apply(register_test!)]
+fn withdrawal_while_ledger_time_is_ahead_ends_its_copy_and_no_other_value_date() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    for (batch_id, day_count) in [("wrong", 1), ("copy", 1), ("right", 2)] {
+        post_pending(&gateway, "atomic=false", &build_dated(batch_id, 1, 1, day_count));
+    }
+    cluster.advance_ledger_time(10 * DAY_S);
+    assert_eq!(gateway.confirm_withdrawal("wrong"), 200);
+    assert_eq!(wait_for_codes(&gateway, "copy").1, "DS02");
+    cluster.reset_time(&gateway);
+    drop(gateway);
+    cluster.advance_clock(2 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(wait_for_codes(&gateway, "right").1, "ACSC");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
+}
+
+/// The lead has passed when the payment is due, so the local clock no longer shows it.
+#[apply(register_test!)]
+fn reset_corrects_the_time_of_a_withdrawal_after_its_lead_has_passed() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    for (batch_id, day_count) in [("wrong", 1), ("right", 2)] {
+        post_pending(&gateway, "atomic=false", &build_dated(batch_id, 1, 1, day_count));
+    }
+    cluster.advance_ledger_time(2 * DAY_S);
+    assert_eq!(gateway.confirm_withdrawal("wrong"), 200);
+    cluster.reset_time(&gateway);
+    drop(gateway);
+    cluster.advance_clock(2 * DAY_S + 3600);
+    assert_eq!(wait_for_codes(&cluster.start_gateway(0), "right").1, "ACSC");
+}
+
 /// The admission reads no waiting transfer, and the first check follows the leg's expiry.
 #[apply(register_test!)]
 fn unchecked_copy_of_a_leg_is_not_paid_outright() {
