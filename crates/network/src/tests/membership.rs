@@ -52,6 +52,16 @@ async fn other_chain_version_or_channel_gets_no_verdict() {
     }
 }
 
+/// Release 0.5.0 has rules 4 and peer protocol 5.
+#[tokio::test]
+async fn node_with_older_rules_gets_no_verdict() {
+    let (mut nodes, _closed_port) = start_listening_node();
+    let (target, mut preamble) = (nodes[0].record.clone(), Preamble::new(CHAIN_ID, 1));
+    preamble.protocol_version = 5;
+    let mut stream = run_during(&mut nodes, dial_raw(&target, &get_secrets(1, 0), preamble)).await.unwrap();
+    assert!(run_during(&mut nodes, stream.read_u8()).await.is_err(), "accepted {preamble:?}");
+}
+
 #[tokio::test]
 async fn replaced_key_is_disconnected_and_its_successor_connects() {
     let mut nodes = start_connected_nodes(3).await;

@@ -21,8 +21,9 @@ pub use staging::*;
 
 use crate::{EncodedEntries, StoredRange};
 
-/// The version of this encoding. Peers exchange it when they connect.
-pub const PEER_PROTOCOL_VERSION: u8 = 5;
+/// The version of this encoding. Peers exchange it when they connect. It also rises with the ledger's rules, since an
+/// older node would execute certified entries without them.
+pub const PEER_PROTOCOL_VERSION: u8 = 6;
 
 /// Messages of different channels travel on different connections, so votes and lanes never wait for bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
