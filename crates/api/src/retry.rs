@@ -104,8 +104,31 @@ async fn find_motion<F: Future<Output = Result<Response, Error>>>(
     );
     match search.await? {
         Some(position) => call_node(Request::GetReceipt { position }).await,
-        None => Ok(Response::Error(ErrorCode::MotionExpired.with(format!(
-            "expires_at_ms is {expires_at_ms}, which ledger time has passed, and the history has no copy"
-        )))),
+        None => Ok(Response::Error(build_expiry_error(expires_at_ms, status.ledger_time_ms))),
+    }
+}
+
+/// Returns the refusal of a motion that has not executed, and expires no later than a deleted record.
+fn build_expiry_error(expires_at_ms: u64, ledger_time_ms: u64) -> Error {
+    let cause = if expires_at_ms < ledger_time_ms {
+        "which ledger time has passed"
+    } else {
+        "and must be later, since the ledger has deleted the records of motions up to that expiry"
+    };
+    ErrorCode::MotionExpired
+        .with(format!("expires_at_ms is {expires_at_ms}, {cause}; the history has no copy"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unexpired_motion_is_told_to_expire_later() {
+        for (expires_at_ms, expected) in [(99, "has passed"), (100, "must be later"), (101, "must be later")]
+        {
+            let error = build_expiry_error(expires_at_ms, 100);
+            assert!(error.code == ErrorCode::MotionExpired && error.message.contains(expected), "{error}");
+        }
     }
 }
