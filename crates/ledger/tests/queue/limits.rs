@@ -2,8 +2,8 @@
 
 use meridel_ledger::Execution;
 use meridel_types::{
-    Batch, MAX_BANK_WAITING_COUNT, MAX_WAITING_AMOUNT, MAX_WAITING_COUNT, Outcome::*, Priority, Uetr,
-    WorkUnit, encode, testing::get_euro,
+    Batch, BatchResult, MAX_BANK_WAITING_COUNT, MAX_WAITING_AMOUNT, MAX_WAITING_COUNT, Outcome::*, Priority,
+    Uetr, WorkUnit, encode, testing::get_euro,
 };
 
 use crate::world::{World, build_endings, get_dollar};
@@ -20,6 +20,23 @@ fn a_full_queue_refuses_only_transfers_that_would_wait() {
     world.commit_batches(Vec::from_iter((1..32).map(build_full)));
     assert_eq!(world.fixture.ledger.list_waiting_counts().values().sum::<usize>(), MAX_WAITING_COUNT);
     assert_eq!(world.queue_payments(32, "last", &[(0, 1, 0), (0, 1, 0)]), [Settled, QueueFull]);
+}
+
+#[test]
+fn the_limits_of_an_amount_a_bank_and_the_queue_hold_with_reserves() {
+    let mut world = World::new(&[1; 34]);
+    let outcomes =
+        world.queue_payments(0, "large", &[(1, MAX_WAITING_AMOUNT + 1, 0), (1, MAX_WAITING_AMOUNT, 0)]);
+    assert_eq!(outcomes, [QueueFull, Queued]);
+    let outcomes = world.queue_payments(0, "many", &[(33, 2, 0); MAX_BANK_WAITING_COUNT]);
+    assert_eq!(outcomes[MAX_BANK_WAITING_COUNT - 2..], [Queued, QueueFull]);
+    let build_full = |debtor| world.build_queueing(debtor, "many", &[(0, 2, 0); MAX_BANK_WAITING_COUNT]);
+    world.commit_batches(Vec::from_iter((1..34).map(build_full)));
+    assert_eq!(world.fixture.ledger.list_waiting_counts().values().sum::<usize>(), MAX_WAITING_COUNT);
+    // An urgent transfer does not wait behind the bank's others.
+    let urgent = world.build_queueing(32, "last", &[(0, 1, 0), (0, 1, 0)]);
+    let result = world.fixture.submit_batch(Batch { queue: Some(Priority::Urgent), ..urgent });
+    assert_eq!(result, Ok(BatchResult::Executed(vec![Settled, QueueFull])));
 }
 
 #[test]
