@@ -6,9 +6,9 @@ use std::{
 };
 
 use meridel_types::{
-    Batch, Error, ErrorCode, Genesis, Item, MAX_BANK_WAITING_COUNT, MemberRecord, QueuedTransfer, Receipt,
+    Error, ErrorCode, Genesis, Item, MAX_BANK_WAITING_COUNT, MemberRecord, QueuedTransfer, Receipt,
     api::{MAX_RESPONSE_BYTES, Request},
-    list_transaction_digests,
+    count_checked_ids,
 };
 
 use crate::{budget::Meter, memory::Reservation, metrics::RequestKind};
@@ -118,14 +118,6 @@ pub(crate) fn estimate_transfer_time(byte_count: usize) -> Duration {
     Duration::from_nanos(NANOSECONDS_PER_BYTE * byte_count as u64)
 }
 
-/// Returns the number of transaction ids that the node may look up, even if it then refuses `batch`.
-fn count_checked_ids(batch: &Batch) -> u32 {
-    // A required streak either covers the history check, or the batch is refused before any lookup.
-    let is_checked =
-        batch.history_check.is_some() && batch.signer.is_none_or(|signer| !signer.requires_streak);
-    if is_checked { list_transaction_digests(batch).count() as u32 } else { 0 }
-}
-
 /// Returns the voting thread's time for `request` that the node cannot measure, because it does that
 /// work for many requests together.
 pub(crate) fn estimate_shared_time(request: &Request) -> Duration {
@@ -142,7 +134,7 @@ pub(crate) fn estimate_shared_time(request: &Request) -> Duration {
 #[cfg(test)]
 mod tests {
     use meridel_types::{
-        BatchSigner, HistoryCheck, TransactionDigest, TransactionIds, testing::TestConsortium,
+        Batch, BatchSigner, HistoryCheck, TransactionDigest, TransactionIds, testing::TestConsortium,
     };
 
     use super::*;

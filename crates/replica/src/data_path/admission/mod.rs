@@ -7,7 +7,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use meridel_ledger::{Ledger, Unorderable, Wait};
-use meridel_types::{BankId, Error, ErrorCode, Item, SignedBatch};
+use meridel_types::{BankId, Error, ErrorCode, Item, MAX_TRANSFER_COUNT, SignedBatch, count_checked_ids};
 pub(crate) use queues::Queues;
 
 use crate::{
@@ -31,6 +31,10 @@ const MAX_FORWARD_BYTES: usize = 512 << 10;
 const MAX_EARLY_MS: u64 = 1_000;
 const GOVERNANCE_INTERVAL_US: u64 = 5_000;
 const GOVERNANCE_BURST: u64 = 200;
+/// A transaction id takes about 5 µs of lookups, so a peer's dropped batches get 2% of the voting thread.
+const DROPPED_ID_INTERVAL_US: u64 = 250;
+/// Two of the largest batches, so that a correct peer's stale one holds up no other.
+const DROPPED_ID_BURST_US: u64 = 2 * MAX_TRANSFER_COUNT as u64 * DROPPED_ID_INTERVAL_US;
 
 #[derive(Clone, Copy, Debug)]
 enum Origin {
@@ -54,12 +58,21 @@ pub(crate) struct Admission {
     governance_rate: RateLimit,
     /// The key is from [`get_ban_key`].
     banned_until_us: BTreeMap<(BankId, bool), u64>,
+    /// By peer. The bytes of a stale batch do not pay for its lookups, and its sender cannot be banned.
+    dropped_id_rates: BTreeMap<BankId, RateLimit>,
     is_governance_check_due: bool,
 }
 
 /// Batches have a ban of their own, so that a stale or forged proof does not hold up those of the peer's clients.
 fn get_ban_key(bank: BankId, item: &Item) -> (BankId, bool) {
     (bank, matches!(item, Item::Batch(_)))
+}
+
+/// Returns the peer that has sent `item` and the cost of its transaction ids, if a check may look any up.
+fn find_lookup_cost_us(origin: Origin, item: &Item) -> Option<(BankId, u64)> {
+    let (Origin::Handoff(bank) | Origin::Forward(bank, _)) = origin else { return None };
+    let id_count = count_checked_ids(item.as_batch()?);
+    (id_count > 0).then_some((bank, u64::from(id_count) * DROPPED_ID_INTERVAL_US))
 }
 
 /// A predecessor may be on its way, and the clock of the peer that sends a batch may be ahead. A voter
@@ -199,6 +212,8 @@ impl Admission {
                                 actions.push(Action::AwaitCommit { id, item: item.clone() });
                             }
                             queues.insert_item(origin, item, lacks_predecessor, context, &mut actions);
+                        } else {
+                            self.charge_lookups(origin, &item, context);
                         }
                     }
                 }
@@ -220,6 +235,12 @@ impl Admission {
     ) -> Fallible<Option<Result<bool, Unorderable>>> {
         let is_from_client = matches!(origin, Origin::Client(_));
         if !is_from_client && !self.require_capacity(origin, item, false, queues, context, actions) {
+            return Ok(None);
+        }
+        if let Some((bank, cost_us)) = find_lookup_cost_us(origin, item)
+            && let Some(rate) = self.dropped_id_rates.get(&bank)
+            && !rate.can_pay(context.timing.now_us, cost_us, DROPPED_ID_BURST_US)
+        {
             return Ok(None);
         }
         let verdict: Verdict = match checker.check_item(item)? {
@@ -269,6 +290,14 @@ impl Admission {
         }
     }
 
+    /// Runs for an item that is dropped after its transaction ids may have been looked up.
+    fn charge_lookups(&mut self, origin: Origin, item: &Item, context: &Context) {
+        if let Some((bank, cost_us)) = find_lookup_cost_us(origin, item) {
+            let rate = self.dropped_id_rates.entry(bank).or_default();
+            rate.pay(context.timing.now_us, cost_us, DROPPED_ID_BURST_US);
+        }
+    }
+
     /// Returns a client's answer. A peer gets none, and is banned if it is at fault.
     fn refuse_item(
         &mut self,
@@ -277,6 +306,12 @@ impl Admission {
         reason: Unorderable,
         context: &Context,
     ) -> Option<Action> {
+        // Every other refusal precedes the lookups.
+        if let Unorderable::Invalid(error) = &reason
+            && matches!(error.code, ErrorCode::StaleHistoryCheck | ErrorCode::InvalidSignature)
+        {
+            self.charge_lookups(origin, item, context);
+        }
         match origin {
             Origin::Client(id) => return Action::answer_request(id, item.clone(), reason),
             Origin::Handoff(bank) | Origin::Forward(bank, _) if is_sender_at_fault(&reason) => {

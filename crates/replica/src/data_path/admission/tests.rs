@@ -1,4 +1,6 @@
-use meridel_types::{Batch, testing::TEST_TIME_MS};
+use meridel_types::{
+    Batch, BatchSigner, HistoryCheck, TransactionDigest, TransactionIds, testing::TEST_TIME_MS,
+};
 
 use super::*;
 use crate::data_path::{carrier::Carrier, component_tests::support::*, lanes::Lanes, outbox::Outbox};
@@ -154,4 +156,34 @@ fn proofs_beyond_their_rate_are_refused() {
         |now_us| admission.submit_item(0, proof.clone(), &ledger, now_us).map_err(|error| error.code);
     (0..GOVERNANCE_BURST).for_each(|_| submit_proof(0).unwrap());
     assert_eq!([0, GOVERNANCE_INTERVAL_US].map(submit_proof), [Err(ErrorCode::Overloaded), Ok(())]);
+}
+
+/// Returns a batch whose history check lacks every entry, and whose transaction ids all consist of `digest_byte`.
+fn build_checked_batch(batch_id: &str, id_count: usize, digest_byte: u8) -> SignedBatch {
+    let batch = CONSORTIUM.build_batch(0, batch_id, &vec![(1, 1); id_count]);
+    let digests = vec![Some(TransactionDigest([digest_byte; 16])); id_count];
+    let batch = Batch {
+        history_check: Some(HistoryCheck { ledger_size: 0, date: batch.date }),
+        signer: Some(BatchSigner { id: id_count as u64, requires_streak: false }),
+        transaction_ids: Some(TransactionIds { value_date: batch.date, digests, stated_times: None }),
+        ..batch
+    };
+    batch.sign(&CONSORTIUM.secrets[0].payment_key)
+}
+
+#[test]
+fn stale_handoffs_use_up_only_their_senders_lookups_of_transaction_ids() {
+    let committed = Committed::new(&[build_checked_batch("committed", 2, 1)]);
+    let (mut fixture, context) = (Fixture { committed, ..Fixture::new() }, build_context(1, true, 0));
+    let stale = build_checked_batch("stale", MAX_TRANSFER_COUNT, 1);
+    assert!(!fixture.hand_off_batch(&stale, &context));
+    assert!(fixture.hand_off_batch(&build_checked_batch("after one", 1, 2), &context));
+    assert!(!fixture.hand_off_batch(&stale, &context));
+    let valid = build_checked_batch("after two", 1, 3);
+    assert!(!fixture.hand_off_batch(&valid, &context));
+    assert!(fixture.hand_off_batch(&build_batch(0, "unchecked", 1), &context));
+    fixture.admission.push_handoff(get_bank(2), &[build_checked_batch("other sender", 1, 4)]);
+    fixture.admit_items(&context);
+    assert_eq!(fixture.carrier.get_batch_count(), 3);
+    assert!(fixture.hand_off_batch(&valid, &build_context(1, true, DROPPED_ID_INTERVAL_US)));
 }
