@@ -128,8 +128,8 @@ impl Model<'_> {
     }
 
     fn list_original_ids(&self, stop_step: &Step) -> Vec<&str> {
-        let earlier_steps =
-            self.steps.iter().take_while(|step| step.get_batch_id() != stop_step.get_batch_id());
+        let Some(stopped_id) = stop_step.get_batch_id() else { return Vec::new() };
+        let earlier_steps = self.steps.iter().take_while(|step| step.get_batch_id() != Some(stopped_id));
         let batch_ids = earlier_steps.filter(|step| step.is_pending()).filter_map(Step::get_batch_id);
         batch_ids.filter(|batch_id| BatchKey::parse(batch_id) == BatchKey::Generated).collect()
     }
