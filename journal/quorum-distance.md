@@ -40,3 +40,10 @@ With the chosen rules and the [fix for longer routes](bugs/longer-route-throttle
 - With a withholder, followers adapt only after f + 1 leaders or their own term. With 3 + 1 voters at 200 ms and terms of 4 s, the rate was 60% of the load for about 7 s.
   With 24 + 7 voters and seven withholders, it was 60% for 17 s, in which 19 views ended. `known_issue_near_voters_that_withhold_votes_end_views_until_f_plus_1_leaders_have_led` shows that. After a crash, those voters refused nothing and kept their view.
 - Without lanes, only pings show a longer route, and six rounds take 20 s with 65 voters. The timeout follows the median within a second, though. When each way rose by 60 ms, those voters carried their 1,000 batches/s again after a second, with a p50 of 720 ms that had fallen to 510 after 19 s.
+
+## The wider campaign
+
+19,000 schedules ran from the seeds 20,000,000, 21,000,000 and 22,000,000, with 190 wide-area loads and 401 fault schedules of 31 voters. Two failed, and both are open:
+
+- Seed 22000700 has 24 + 7 voters at a round trip of 256 ms, no lanes, 3,446 members and withheld votes. 137 of 1,000 batches/s commit 12 to 20 s later, after 17 view changes. It is probably the wait for f + 1 leaders, and was not traced.
+- Seed 22005061 ends with ledger time ahead. The schedule's one reset was rejected with `TimeMismatch`, probably because a block from before the clocks were corrected committed after the motion was built. The schedule does not repeat a rejected reset.
