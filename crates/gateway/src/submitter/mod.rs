@@ -9,7 +9,10 @@ mod withdrawals;
 
 use std::{
     path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -48,6 +51,7 @@ pub(crate) enum FailureCause {
     Fenced,
     LedgerTimeAhead,
     HsmUnavailable,
+    CancellationsNotRecorded,
     HistoryNotRead,
     #[serde(untagged)]
     Submission(ErrorCode),
@@ -64,6 +68,8 @@ pub(crate) struct Submitter {
     withdrawal_keys: WithdrawalKeyStore,
     start: Instant,
     has_completed_round: watch::Sender<bool>,
+    /// Whether the last round has left a payment unsigned because [`Self::record_cancellations`] failed.
+    is_waiting_for_cancellations: AtomicBool,
 }
 
 impl Submitter {
@@ -96,6 +102,7 @@ impl Submitter {
             monitor,
             start: Instant::now(),
             has_completed_round: watch::Sender::new(false),
+            is_waiting_for_cancellations: AtomicBool::new(false),
         });
         tokio::spawn(Arc::clone(&submitter).run_rounds());
         tokio::spawn(Arc::clone(&submitter).run_withdrawals());
@@ -112,6 +119,8 @@ impl Submitter {
             Some(FailureCause::LedgerTimeAhead)
         } else if !self.reader.get_payment_key().is_available() {
             Some(FailureCause::HsmUnavailable)
+        } else if self.is_waiting_for_cancellations.load(Ordering::Relaxed) {
+            Some(FailureCause::CancellationsNotRecorded)
         } else if !self.has_completed_round() || queue.has_round_failure() {
             Some(FailureCause::HistoryNotRead)
         } else {

@@ -25,6 +25,16 @@ fn cancel_with_library(cluster: &Cluster, receipt: Receipt) {
     assert!(runtime.block_on(client.cancel_queued_transfers(receipt)).unwrap().is_final());
 }
 
+fn replace_payment_key(cluster: &Cluster) {
+    let (bank, role) = (BankId::from_devnet_index(0), KeyRole::Payment);
+    let key_file = KeyFile::generate(bank, role, SignatureScheme::Ed25519);
+    let key = ProvenKey::new(bank, role, &key_file.to_secret_key());
+    cluster.pass_motion(MotionAction::ReplaceKey { bank, role, key });
+    let key_path = get_key_path(&cluster.devnet.get_node(0).get_key_directory(), role);
+    fs::remove_file(&key_path).unwrap();
+    key_file.write(&key_path).unwrap();
+}
+
 /// Returns the batch id in the answer.
 #[track_caller]
 fn post_pending(gateway: &Caller, query: &str, message: &str) -> String {
@@ -316,20 +326,40 @@ fn gateway_records_only_its_own_withdrawals_again_for_a_new_payment_key() {
     let expected = list_cancellations(1..cluster.get_ledger_size());
     assert_eq!(expected.len(), 65);
 
-    let (bank, role) = (BankId::from_devnet_index(0), KeyRole::Payment);
-    let key_file = KeyFile::generate(bank, role, SignatureScheme::Ed25519);
-    let key = ProvenKey::new(bank, role, &key_file.to_secret_key());
-    cluster.pass_motion(MotionAction::Freeze { bank });
-    cluster.pass_motion(MotionAction::ReplaceKey { bank, role, key });
-    let key_path = get_key_path(&cluster.devnet.get_node(0).get_key_directory(), role);
-    fs::remove_file(&key_path).unwrap();
-    key_file.write(&key_path).unwrap();
+    cluster.pass_motion(MotionAction::Freeze { bank: BankId::from_devnet_index(0) });
+    replace_payment_key(&cluster);
     let start = cluster.get_ledger_size();
     for batch_id in ["first", "after-restart"] {
         let report = cluster.start_gateway(0).post_json("", &build_json(batch_id, &[(0, 1)])).to_json();
         assert_eq!(report["status"], "rejected", "the bank is frozen");
         assert_eq!(list_cancellations(start..report["position"].as_u64().unwrap()), expected);
     }
+}
+
+#[apply(register_test!)]
+fn withdrawals_that_a_halt_leaves_unrecorded_block_only_signatures() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let held_id = post_pending(&gateway, "atomic=false", &build_dated("held", 1, 1, 1));
+    assert_eq!(gateway.confirm_withdrawal(&held_id), 200);
+    drop(gateway);
+    replace_payment_key(&cluster);
+    cluster.start_halt();
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| gateway.get_path("/healthz").status == 200);
+    post_pending(&gateway, "atomic=false", &build_single("due", 2, 1));
+    wait_until(|| gateway.get_path("/healthz").to_json()["cause"] == "cancellations_not_recorded");
+    let late =
+        add_elements(&build_single("late", 3, 1), "<SttlmTmReq><RjctTm>11:00:00Z</RjctTm></SttlmTmReq>");
+    assert_eq!(gateway.post_xml("", &late).list_codes(), ["TM01"]);
+
+    let start = cluster.get_ledger_size();
+    cluster.end_halt();
+    let end = gateway.wait_for_position("due");
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let read_entry = |position| runtime.block_on(client.get_committed_receipt(position)).unwrap().entry;
+    assert!((start..end).any(|position| read_entry(position).find_cancellation().is_some()));
+    wait_until(|| gateway.get_path("/healthz").status == 200);
 }
 
 #[apply(register_test!)]
