@@ -43,10 +43,14 @@ mod tests {
     fn the_busy_time_of_a_thread_grows_under_its_name() {
         let read_times = || {
             let deadline = std::time::Instant::now() + std::time::Duration::from_secs(30);
-            while read_thread_times()["spinning"].busy_ns < 10_000_000 {
+            loop {
+                // Linux can skip a thread in a listing during which another ends, as those of other tests do.
+                let times = read_thread_times();
+                if times.get("spinning").is_some_and(|spinning| spinning.busy_ns >= 10_000_000) {
+                    return times;
+                }
                 assert!(std::time::Instant::now() < deadline, "the busy time did not grow");
             }
-            read_thread_times()
         };
         let times =
             std::thread::Builder::new().name("spinning".into()).spawn(read_times).unwrap().join().unwrap();

@@ -236,8 +236,10 @@ async fn deleted_request_leaves_every_file_while_idle_and_at_a_stop() {
         // Another connection keeps SQLite from deleting the log at the stop.
         let other = open_database(&path, None);
         let has_name = || {
-            let mut command = std::process::Command::new("grep");
-            command.args(["-rqF", NAME]).arg(directory.path()).status().unwrap().success()
+            // No child process may search: until its `exec`, it would hold the file locks of concurrent tests.
+            let paths = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+            let mut contents = paths.filter_map(|path| fs::read(path).ok());
+            contents.any(|content| content.windows(NAME.len()).any(|window| window == NAME.as_bytes()))
         };
         let build_key = || Table::Requests.build_number_key(1, &[]);
         opened.0.run_operation(move |records| records.put_value(&build_key(), &NAME)).await.unwrap();
