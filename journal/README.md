@@ -108,6 +108,7 @@ Each file records one design decision: the problem, every option with its number
 - [Model checking the production signer](model-checking.md)
 - [Testing that no payment is doubled or misreported](payment-tests.md)
 - [Testing that a withdrawn or cancelled payment stays unpaid](stopped-payment-tests.md)
+- [A check of recorded histories in the project](promise-check.md)
 - [Independent check](independent-check.md)
 - [Why the checks missed a stall, a fork and twelve other faults](missed-faults.md)
 - [A model's review of changed fault tests](review-of-restored-tests.md)

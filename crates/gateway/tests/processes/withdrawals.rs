@@ -67,6 +67,20 @@ fn known_issue_a_withdrawal_is_not_confirmed_in_a_halt() {
 }
 
 #[apply(register_test!)]
+fn known_issue_a_librarys_copy_with_the_stated_date_outlasts_a_withdrawal() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let codes = [("near", 1, 6), ("distant", 2, 7)].map(|(batch_id, uetr_number, day_count)| {
+        assert_eq!(gateway.post_xml("", &build_dated(batch_id, uetr_number, 10, day_count)).status, 202);
+        assert_eq!(gateway.confirm_withdrawal(batch_id), 200);
+        let mut copy = cluster.build_batch(batch_id, &[(uetr_number, 1000)]);
+        copy.transfers[0].reference = Some(format!("E&{uetr_number}"));
+        cluster.find_refusal_code(copy)
+    });
+    assert_eq!(codes, [Some(ErrorCode::Cancelled), None], "the known issue is fixed if both are cancelled");
+}
+
+#[apply(register_test!)]
 fn withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards() {
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);
