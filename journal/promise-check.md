@@ -31,3 +31,13 @@ A model tester's schedules for a gap in the history, a rolling loss of disks and
 `id_spelling`, `withdrawn_copy` and `false_withdrawal` are new, and so are the queue's reserves and the upgrade under load. All follow the documents alone, and `test_release_0_6_0.py` plants 21 violations.
 One rule was wrong, and the new load showed it: `retry_position` refused the receipt of a batch with derived UETRs as the answer to a retry without them, which api.md promises. It now accepts exactly that.
 As a control, a run of 25 s with 0.5.0 violates `withdrawn_copy` 47 times, and `id_spelling` 149 times if its record is judged as version 5.
+
+A model tester then made 25 runs of 120 s on four commits up to 4f3a51ac, on a machine with a load of 60 to 220: 1.3 million operations and 857 faults, among them 55 liars, 26 power losses and 5 upgrades from 0.5.0. Twenty passed.
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 104 | `withdrawn_payment`, `stated_times` | A library's copy with the stated `date` settled after a withdrawal, because a value date a week later had replaced that date. It repeats without faults, also on 0.5.0. |
+| 207 | `false_withdrawal` | The upgrade ended a correction whose original 0.5.0 had withdrawn while ledger time was ahead. Seen once. |
+| 201 | `gateway_loss` | About 310 late payments needed 80 s for their results, after a used allowance and a new payment key. None was lost, and it did not repeat. |
+| 301 | `progress`, `slow_progress` | The batches were ordered, but the client waited only 1 s for each receipt; it now waits 5 s at the end. The heal of 10.1 s was not analysed. |
+| 307 | `slow_progress` | The ledger committed in every second, but the probe waits only 0.4 s for each receipt. |
