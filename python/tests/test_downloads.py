@@ -34,14 +34,14 @@ class Link:
 def start_node():
     servers = []
 
-    def start_server(link):
+    def start_server(link, response_bytes=RESPONSE_BYTES):
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
                 self.send_response(200)
-                self.send_header("Content-Length", str(RESPONSE_BYTES))
+                self.send_header("Content-Length", str(response_bytes))
                 self.end_headers()
                 with contextlib.suppress(OSError):
-                    link.send_bytes(self.wfile, RESPONSE_BYTES)
+                    link.send_bytes(self.wfile, response_bytes)
 
         servers.append(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=servers[-1].serve_forever, args=(0.01,), daemon=True).start()
@@ -69,3 +69,12 @@ def test_a_node_that_trickles_a_response_does_not_hold_the_call(start_node, byte
     """The rates are below and above the least one. The response would take longer than the timeout."""
     nodes = [start_node(Link(bytes_per_second)), start_node(Link(10**9))]
     assert run_call(download_response, nodes) == RESPONSE_BYTES
+
+
+def test_short_invalid_responses_do_not_end_every_correct_download(start_node):
+    def verify_response(session):
+        assert download_response(session) == RESPONSE_BYTES
+        return True
+
+    # The correct copy takes longer than the longest hedge delay, so the liar is asked during each.
+    assert run_call(verify_response, [start_node(Link(200_000)), start_node(Link(200_000), 300_000)])

@@ -30,6 +30,8 @@ struct NodeAttempts {
     is_waiting: bool,
     /// Set once the call has abandoned the response, so that the failure starts no other attempt.
     is_superseded: bool,
+    /// The start of the one attempt in which the node may supersede others. A liar declares a new remainder in each.
+    superseding_attempt_time: Option<Instant>,
     attempt_time: Instant,
     failure: NodeFailure,
     failure_time: Instant,
@@ -199,20 +201,27 @@ impl Schedule<'_> {
     }
 
     /// Returns whether a large response makes progress, and the slots of the attempts whose response another supersedes.
-    fn compare_downloads(&self, call_id: CallId, now: Instant) -> (bool, Vec<usize>) {
+    fn compare_downloads(&mut self, call_id: CallId, now: Instant) -> (bool, Vec<usize>) {
         let awaited = self.attempts.iter().enumerate().filter(|(_, attempts)| attempts.is_waiting);
         let downloads: Vec<(usize, Download)> = awaited
             .filter_map(|(slot, attempts)| {
                 Some((slot, self.nodes[attempts.index].measure_download(call_id, now)?))
             })
             .collect();
-        let superseded = downloads
-            .iter()
-            .filter(|(_, download)| downloads.iter().any(|(_, other)| other.supersedes(download)));
-        (
-            downloads.iter().any(|(_, download)| download.is_progressing()),
-            superseded.map(|(slot, _)| *slot).collect(),
-        )
+        let mut superseded_slots = Vec::new();
+        for (slot, download) in &downloads {
+            let superseding = downloads.iter().find(|(other_slot, other)| {
+                let attempts = &self.attempts[*other_slot];
+                other.supersedes(download)
+                    && attempts.superseding_attempt_time.is_none_or(|time| time == attempts.attempt_time)
+            });
+            if let Some((other_slot, _)) = superseding {
+                let attempts = &mut self.attempts[*other_slot];
+                attempts.superseding_attempt_time = Some(attempts.attempt_time);
+                superseded_slots.push(*slot);
+            }
+        }
+        (downloads.iter().any(|(_, download)| download.is_progressing()), superseded_slots)
     }
 
     /// Picks `index`, else the next untried node, else the one that failed longest ago.
@@ -223,6 +232,7 @@ impl Schedule<'_> {
                     index,
                     is_waiting: false,
                     is_superseded: false,
+                    superseding_attempt_time: None,
                     attempt_time: now,
                     failure: NodeFailure::Timeout,
                     failure_time: now,

@@ -66,6 +66,8 @@ class Call(Generic[T]):
         # Each idle node, with the time from which it may be asked.
         self._idle = collections.deque((0.0, node) for node in nodes)
         self._active: set[Session] = set()
+        # The one attempt in which each bank may supersede others. A liar declares a new remainder in each.
+        self._superseding_sessions: dict[str, Session] = {}
         # In CPython 3.11 and 3.12, `SimpleQueue.get` hangs if its timeout passes during an interruption.
         self._results = queue.Queue[tuple[Session, tuple[T] | Exception] | NoAnswerError]()
         self._finished, self._verification_lock = threading.Event(), threading.Lock()
@@ -159,11 +161,15 @@ class Call(Generic[T]):
         for download in downloads.values():
             download.update_rate(now)
         for session in sorted(downloads, key=lambda session: -downloads[session].remaining_bytes):
-            if any(
-                other.supersedes(downloads[session])
-                for other in downloads.values()
-                if other is not downloads[session]
-            ):
+            candidates = (
+                other
+                for other, download in downloads.items()
+                if other is not session
+                and download.supersedes(downloads[session])
+                and self._superseding_sessions.get(other.node.bank, other) is other
+            )
+            if superseding := next(candidates, None):
+                self._superseding_sessions[superseding.node.bank] = superseding
                 del downloads[session]
                 session.cancel()
                 self._active.remove(session)
