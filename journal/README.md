@@ -30,6 +30,7 @@ Each file records one design decision: the problem, every option with its number
 ## Data path and speed
 
 - [Baseline](baseline.md)
+- [The cost of the fixes in 0.6.0](cost-of-0.6.0-fixes.md)
 - [Vote routing, pacing and the path of a block](routing.md)
 - [Lanes: payload leaves the leader](lanes.md)
 - [Flow control](flow-control.md)

@@ -1,0 +1,28 @@
+# The cost of the fixes in 0.6.0
+
+Release 0.5.0 (b45ff0d8) and the new commit ran alternately on an otherwise idle machine with 32 cores. The gateway's figures are those of `benchmarks/gateway`.
+The peak is that of 31 voters on that one machine.
+
+## Commit 33f1a37d, three runs
+
+The host was noisy during two of the new commit's runs.
+
+| Figure | 0.5.0 | New |
+|---|---|---|
+| `rate`, payments/s | 10,035; 10,010; 10,131 | 9,979; 9,932; 9,922 |
+| `overload`, payments/s | 12,905; 14,776; 11,465 | 12,976; 10,659; 13,862 |
+| `csv-overload`, files/s | 89; 111; 87 | 60; 68; 56 |
+| Peak, p50 in ms | 14.8; 18.3; 11.3 | 14.4; 32.4; 33.9 |
+| Peak, p99 in ms | 34.6; 40.5; 54.7 | 37.6; 74.6; 67.5 |
+
+## Commit 8de5dafb, four runs
+
+| Figure | 0.5.0 | New |
+|---|---|---|
+| `csv`, files/s | 96 to 97 | 96 to 99 |
+| `csv-overload`, files/s | 116; 91; 100; 96 | 108; 74; 100; 94 |
+| `csv-overload`, longest wait in ms | 6,193 to 6,742 | 7,012 to 7,918 |
+| Peak, p50 in ms | 9.4 to 10.9 | 9.6 to 10.3 |
+| Peak, p99 in ms | 33.8; 19.3; 22.8; 19.1 | 58.2; 35.4; 32.8; 36.7 |
+
+**The p99 at peak is worse in every pair, and so is the longest wait under a CSV overload.** Neither is traced. A profile showed the same processor time in the journal's thread for both versions.
