@@ -22,7 +22,7 @@ within the timeout is unchanged. A liar that keeps up half the rate of a correct
 
 A node may end other copies in only one attempt of a call. Without that bound, a model tester's liar declared a short response in each attempt, ended the correct copy, and
 sent garbage: neither client got a page of 20 s within 80 s. Within its one attempt, a liar that sends in bursts can still end several copies.
-`test_short_invalid_responses_do_not_end_every_correct_download` covers the Python client, and was seen to fail without the fix. The Rust client has no such test yet.
+`test_short_invalid_responses_do_not_end_every_correct_download` covers the Python client, and `short_invalid_pages_do_not_end_every_correct_download` the Rust client. Both were seen to fail without the fix.
 
 The stream has no way to stop a frame, so the client closes a connection whose large frame no call awaits.
 Extending the timeout of a call that makes progress was rejected: during a halt, one liar could hold any call for 17 minutes. Instead a page of the

@@ -115,3 +115,43 @@ async fn page_that_outlasts_the_timeout_continues_in_the_next_call() {
     tokio::time::timeout(Duration::from_secs(45), repeat_call).await.expect("the page arrives in time");
     assert_eq!(cluster.list_asked_nodes(), [0]);
 }
+
+/// Truncates each large frame from `target`, and declares the shorter length.
+async fn forward_short_frames(mut client: TcpStream, target: String) -> io::Result<()> {
+    let mut node = TcpStream::connect(target).await?;
+    let ((mut client_reader, mut client_writer), (mut node_reader, mut node_writer)) =
+        (client.split(), node.split());
+    let download = async {
+        client_writer.write_u64(node_reader.read_u64().await?).await?;
+        loop {
+            let mut frame = vec![0; node_reader.read_u32_le().await? as usize];
+            node_reader.read_exact(&mut frame).await?;
+            frame.truncate(300_000);
+            client_writer.write_u32_le(frame.len() as u32).await?;
+            client_writer.write_all(&frame).await?;
+        }
+    };
+    tokio::select! {
+        result = download => result,
+        result = tokio::io::copy(&mut client_reader, &mut node_writer) => result.map(drop),
+    }
+}
+
+#[tokio::test]
+async fn short_invalid_pages_do_not_end_every_correct_download() {
+    let (mut cluster, _) = start_cluster().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let target =
+        std::mem::replace(&mut cluster.endpoints[1].stream, listener.local_addr().unwrap().to_string());
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(forward_short_frames(socket, target.clone()));
+        }
+    });
+    // The correct copy takes longer than the longest interval between two hedges, so the liar is asked during each.
+    cluster.endpoints.truncate(2);
+    for endpoint in &mut cluster.endpoints {
+        Link::new(200_000).insert_proxy(&mut endpoint.stream).await;
+    }
+    read_first_entry(&cluster).await;
+}
