@@ -47,7 +47,7 @@ struct ScheduleArguments {
     /// Takes the cluster, its faulty voters and the mix of actions from this seed, to repeat a rare failure.
     #[arg(long)]
     plan_seed: Option<u64>,
-    /// Draws no unequal sites and no wide-area load, and 31 voters only rarely, as the regression tests do.
+    /// Omits the additional runs with unequal sites, wide-area load or 31 voters, as the regression tests do.
     #[arg(long)]
     no_wide_area: bool,
 }

@@ -17,8 +17,11 @@ pub const PROGRESS_TIMEOUT_US: u64 = 5 * SECOND_US;
 const REFERENCE_VIEW_TIMEOUT_US: u64 = 310 * MILLISECOND_US;
 
 impl Cluster {
-    /// Allows as many view timeouts at the longest delay so far as `PROGRESS_TIMEOUT_US` does at 20 ms.
-    pub(crate) fn scale_progress_timeout(&mut self) {
+    /// Allows as many view timeouts at the longest current delay between `nodes` as `PROGRESS_TIMEOUT_US` does at 20 ms.
+    pub(crate) fn scale_progress_timeout(&mut self, nodes: &[NodeIndex]) {
+        let pairs = nodes.iter().flat_map(|&sender| nodes.iter().map(move |&recipient| (sender, recipient)));
+        let latencies_us = pairs.map(|(sender, recipient)| self.network.get_latency_us(sender, recipient));
+        self.config.max_latency_us = latencies_us.max().expect("`nodes` is not empty");
         let view_timeout_us = 150 * MILLISECOND_US + 8 * self.config.max_latency_us;
         self.progress_timeout_us =
             PROGRESS_TIMEOUT_US * view_timeout_us.max(REFERENCE_VIEW_TIMEOUT_US) / REFERENCE_VIEW_TIMEOUT_US;

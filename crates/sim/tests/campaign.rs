@@ -120,3 +120,17 @@ fn schedules_on_unequal_sites_keep_every_promise() {
         assert!(report.coverage.get_count(mark) > 0, "no schedule reached {mark:?}");
     }
 }
+
+#[test]
+fn a_wide_area_run_adds_to_the_ordinary_run_of_its_seed() {
+    let options = ScheduleOptions { voter_count: Some(4), ..build_options() };
+    for (seed, mark) in [(2_000, Mark::WideAreaLoad), (2_003, Mark::UnequalSites)] {
+        let ordinary = run_schedule(seed, &options).coverage;
+        let both = run_schedule(seed, &ScheduleOptions { has_wide_area: true, ..options.clone() }).coverage;
+        assert_eq!([ordinary.get_count(mark), both.get_count(mark)], [0, 1]);
+        let counts = std::collections::BTreeMap::from_iter(both.list_counts());
+        for (name, count) in ordinary.list_counts() {
+            assert!(counts[&name] >= count, "seed {seed} reaches {name} less often than its ordinary run");
+        }
+    }
+}

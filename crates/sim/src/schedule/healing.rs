@@ -55,12 +55,11 @@ impl Schedule {
         self.cluster.check_statuses()
     }
 
-    /// The required share holds for production settings and short delays. The check costs as much as ten schedules.
+    /// The required share holds for production settings. The check costs as much as ten schedules.
     fn is_overload_checked(&self) -> bool {
         self.cluster.config.settings == Settings::default()
             && !self.cluster.checker.model.is_halted()
             && self.plan.is_overload_checked
-            && self.routes.is_none()
     }
 
     /// Returns a load that the drawn settings can sustain, in one schedule of ten that allow it.

@@ -35,7 +35,7 @@ const TRIGGERS: [Trigger; 9] = [
     Trigger::SyncResponse,
 ];
 
-/// With `has_wide_area`, one seed in this many has 31 voters, has unequal sites, or is a wide-area load.
+/// With `has_wide_area`, one seed in this many has a second run: with 31 voters, on unequal sites, or of a wide-area load.
 const LARGE_CLUSTER_INTERVAL: u64 = 50;
 const UNEQUAL_SITES_INTERVAL: u64 = 7;
 const WIDE_AREA_LOAD_INTERVAL: u64 = 100;
@@ -50,8 +50,7 @@ pub struct ScheduleOptions {
     pub plan_seed: Option<u64>,
     /// Real BLS signatures are too slow for more than a few schedules.
     pub allows_bls: bool,
-    /// Also draws unequal sites, changing routes, wide-area load, and 31 voters more often. Without it, a seed keeps
-    /// the plan with which a regression test has found its bug.
+    /// Adds a run with unequal sites, wide-area load or 31 voters to some seeds. Every seed keeps its ordinary run.
     pub has_wide_area: bool,
     pub is_traced: bool,
 }
@@ -159,6 +158,7 @@ impl Schedule {
         if let Some(seed) = self.run_seed {
             self.cluster.random = Random::seed_from_u64(seed);
         }
+        self.update_progress_timeout();
         self.cluster.start()?;
         self.register_hostile_members()?;
         if self.draw_bool(0.8) {
@@ -169,6 +169,7 @@ impl Schedule {
                 self.split_twins()?;
             }
             self.routes.iter_mut().for_each(|routes| routes.draw_change(&mut self.cluster));
+            self.update_progress_timeout();
             self.choose(&requests)(self)?;
             self.wait_for_next_step()?;
             if self.triggering_node.is_some() || self.draw_bool(fault_probability) {
@@ -241,22 +242,50 @@ fn run_wide_area_load(seed: u64, options: &ScheduleOptions) -> ScheduleReport {
     build_report(&mut cluster, result.err(), 0)
 }
 
-/// Runs the schedule of `seed`. A panic is reported as a violation.
-pub fn run_schedule(seed: u64, options: &ScheduleOptions) -> ScheduleReport {
-    let run = || {
-        if options.has_wide_area && options.plan_seed.unwrap_or(seed).is_multiple_of(WIDE_AREA_LOAD_INTERVAL)
-        {
-            return run_wide_area_load(seed, options);
-        }
-        let mut schedule = Schedule::new(seed, options);
-        let violation = schedule.run().err();
-        if violation.is_some() {
-            schedule.trace_statuses();
-        }
-        build_report(&mut schedule.cluster, violation, schedule.recovery_us)
+fn run_fault_schedule(seed: u64, options: &ScheduleOptions) -> ScheduleReport {
+    let mut schedule = Schedule::new(seed, options);
+    let violation = schedule.run().err();
+    if violation.is_some() {
+        schedule.trace_statuses();
+    }
+    build_report(&mut schedule.cluster, violation, schedule.recovery_us)
+}
+
+/// Returns `None` if `seed` has only its ordinary run.
+fn run_wide_area_variant(seed: u64, options: &ScheduleOptions) -> Option<ScheduleReport> {
+    let plan_seed = options.plan_seed.unwrap_or(seed);
+    let run = if plan_seed.is_multiple_of(WIDE_AREA_LOAD_INTERVAL) {
+        run_wide_area_load
+    } else if plan_seed % UNEQUAL_SITES_INTERVAL == 1 || plan_seed % LARGE_CLUSTER_INTERVAL == 1 {
+        run_fault_schedule
+    } else {
+        return None;
     };
+    let mut report = report_panic(|| run(seed, options));
+    report.violation.iter_mut().for_each(|violation| violation.message.insert_str(0, "(wide-area run) "));
+    Some(report)
+}
+
+fn report_panic(run: impl FnOnce() -> ScheduleReport) -> ScheduleReport {
     catch_panic(run).unwrap_or_else(|violation| ScheduleReport {
         violation: Some(violation),
         ..ScheduleReport::default()
     })
+}
+
+/// Runs the schedule of `seed`, after its wide-area variant if it has one. A panic is reported as a violation.
+pub fn run_schedule(seed: u64, options: &ScheduleOptions) -> ScheduleReport {
+    let variant = options.has_wide_area.then(|| run_wide_area_variant(seed, options)).flatten();
+    let variant = match variant {
+        Some(report) if report.violation.is_some() => return report,
+        variant => variant.unwrap_or_default(),
+    };
+    let options = ScheduleOptions { has_wide_area: false, ..options.clone() };
+    let mut report = report_panic(|| run_fault_schedule(seed, &options));
+    report.coverage.merge(variant.coverage);
+    report.digest ^= variant.digest;
+    report.event_count += variant.event_count;
+    report.simulated_us += variant.simulated_us;
+    report.recovery_us = report.recovery_us.max(variant.recovery_us);
+    report
 }

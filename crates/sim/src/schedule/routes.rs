@@ -2,7 +2,7 @@
 
 use rand::{RngExt, SeedableRng};
 
-use super::choose;
+use super::{Schedule, choose};
 use crate::{Cluster, MILLISECOND_US, Mark, Random, trace::trace, wide_area::MAX_DELAY_MS};
 
 const CHANGE_PROBABILITY: f64 = 0.1;
@@ -49,6 +49,32 @@ impl Routes {
         cluster.set_latencies(|sender, recipient| {
             delays_ms[sites[sender] * self.site_count + sites[recipient]] * MILLISECOND_US
         });
-        cluster.scale_progress_timeout();
+    }
+}
+
+impl Schedule {
+    /// Makes the limits on progress follow the routes between the started nodes. Runs whenever either changes.
+    pub(super) fn update_progress_timeout(&mut self) {
+        if self.routes.is_some() {
+            self.cluster.scale_progress_timeout(&self.started_nodes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{PROGRESS_TIMEOUT_US, ScheduleOptions};
+
+    #[test]
+    fn progress_timeout_follows_routes_that_become_shorter() {
+        let options = ScheduleOptions { voter_count: Some(4), has_wide_area: true, ..Default::default() };
+        let mut schedule = Schedule::new(8, &options);
+        let timeouts_us = [80, 20].map(|delay_ms| {
+            schedule.cluster.set_latencies(|_, _| delay_ms * MILLISECOND_US);
+            schedule.update_progress_timeout();
+            schedule.cluster.progress_timeout_us
+        });
+        assert_eq!(timeouts_us, [12_741_935, PROGRESS_TIMEOUT_US]);
     }
 }

@@ -233,6 +233,7 @@ impl Schedule {
             return Ok(());
         }
         self.started_nodes.push(bank_index);
+        self.update_progress_timeout();
         self.cluster.start_node(bank_index)
     }
 
