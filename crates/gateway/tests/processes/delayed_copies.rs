@@ -11,7 +11,7 @@ use std::{
 
 use meridel_devnet::Node;
 use meridel_types::{
-    BankId, Batch, EntryBody, ErrorCode, MotionAction, ReceiptFile, SignedBatch, Withdrawal,
+    BankId, Batch, EntryBody, ErrorCode, HistoryCheck, MotionAction, ReceiptFile, SignedBatch, Withdrawal,
 };
 use serde_json::{Value, json};
 
@@ -20,6 +20,10 @@ use crate::{fixture::*, proxy::start_proxy};
 /// Returns the batch that a gateway signs for `payment`, which stays pending in its journal. A copy of
 /// the cluster orders the batch, and is then discarded. The nodes are stopped afterwards.
 pub fn capture_signed_batch(cluster: &Cluster, payment: &Value) -> SignedBatch {
+    capture_batch_with_status(cluster, payment, "settled")
+}
+
+fn capture_batch_with_status(cluster: &Cluster, payment: &Value, expected_status: &str) -> SignedBatch {
     let gateway = cluster.start_gateway(0);
     cluster.devnet.stop_all().unwrap();
     assert_eq!(gateway.post_json("wait_ms=0", payment).status, 202);
@@ -32,7 +36,7 @@ pub fn capture_signed_batch(cluster: &Cluster, payment: &Value) -> SignedBatch {
     }
     cluster.start_nodes();
     let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_json("wait_ms=90000", payment).to_json()["status"], "settled");
+    assert_eq!(gateway.post_json("wait_ms=90000", payment).to_json()["status"], expected_status);
     let answer = gateway.get_path(&format!("/v1/payments/{}/receipt", payment["batch_id"].as_str().unwrap()));
     drop(gateway);
     cluster.devnet.stop_all().unwrap();
@@ -186,10 +190,14 @@ fn revoked_chain_is_signed_again_as_a_whole_beside_a_cut_off_node() {
 #[apply(register_test!)]
 fn rejection_of_another_spelling_is_final_once_the_signed_copies_are_revoked() {
     let cluster = Cluster::start_at_noon();
+    let transfers = [(0, OPENING_BALANCE as u64 + 1)];
+    let delayed = capture_batch_with_status(&cluster, &build_json("0042", &transfers), "rejected");
+    cluster.start_nodes();
+    // The capture has discarded the journal's record of that signature, so it signs the payment again.
     let change_allowance =
         |daily_bytes| cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes });
-    let transfers = [(0, OPENING_BALANCE as u64 + 1)];
     change_allowance(0);
+    let history_check = Some(HistoryCheck { ledger_size: cluster.get_ledger_size(), date: get_date() });
     let gateway = cluster.start_gateway(0);
     wait_until(|| {
         gateway.post_json("wait_ms=100", &build_json("0042", &transfers)).text.contains("allowance")
@@ -211,6 +219,10 @@ fn rejection_of_another_spelling_is_final_once_the_signed_copies_are_revoked() {
         assert_eq!(receipt.entry.as_batch().unwrap().batch_id, expected);
         assert_eq!(cluster.get_ledger_size(), ledger_size + 1, "only the signed payment needs a revocation");
     }
+    assert_stale(&cluster, &delayed);
+    // From rules version 5 on, the other spelling alone makes that copy stale. Only the revocation stops this one.
+    let other_id = Batch { batch_id: "other".into(), history_check, ..Batch::clone(&delayed) };
+    assert_stale(&cluster, &cluster.open_client(0).sign_batch(other_id).unwrap());
 }
 
 /// The gateway must not sign its batch again with a check that has the other spelling.
