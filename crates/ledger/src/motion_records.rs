@@ -82,6 +82,20 @@ impl OwnMotions {
     }
 }
 
+/// The list of all motions as the upgrade to rules version 5 found it. Freezes of earlier rules are among its records or
+/// below its minimum expiry, and no record shows which they are. So it never changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct EarlierMotions {
+    pub records: MotionRecords,
+    pub min_expiry_ms: u64,
+}
+
+impl StatePart for EarlierMotions {
+    fn compute_hash(&self) -> Hash {
+        Hash::digest_value("meridel/earlier-motions/1", self)
+    }
+}
+
 impl StatePart for OwnMotions {
     fn compute_hash(&self) -> Hash {
         self.0.compute_root()

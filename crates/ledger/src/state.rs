@@ -17,7 +17,6 @@ use crate::{
     DuplicateWindow,
     accounts::Accounts,
     governance::Governance,
-    motion_records::OwnMotions,
     policy::Policy,
     rules::{Rules, State},
     settlement::{Queues, StoredAccounts},
@@ -302,7 +301,8 @@ impl Ledger {
     /// `max_motion_count` motions that the state remembers.
     pub fn list_decision_positions(&self, max_motion_count: usize) -> Vec<u64> {
         let governance = &self.registry.governance;
-        let own_records = self.rules.find_own_motions().into_iter().flat_map(OwnMotions::list_records);
+        let own_records =
+            self.rules.find_own_motion_state().into_iter().flat_map(|state| state.own_motions.list_records());
         let mut positions = Vec::from_iter(
             governance.executed_motions.values().chain(own_records).map(|motion| motion.position),
         );

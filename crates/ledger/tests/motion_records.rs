@@ -88,10 +88,7 @@ fn a_deleted_freeze_never_executes_again_and_blocks_no_other_bank() {
 fn a_freeze_from_before_the_upgrade_stays_executed() {
     let mut fixture = Fixture::with_rules(4, 1, 4);
     let freeze = toggle_freeze(&mut fixture, get_bank(1)).unwrap();
-    for upgrade in fixture.ledger.list_due_upgrades() {
-        fixture.apply_item(upgrade).unwrap();
-    }
-    fixture.cross_boundary();
+    upgrade_rules(&mut fixture);
     assert_eq!(fixture.decide_item(freeze), Err(Unorderable::Duplicate { position: 0 }));
 }
 
@@ -142,20 +139,51 @@ fn a_motion_hashes_no_allowance_that_it_does_not_change() {
     assert_eq!(count_hashed_bytes(4), count_hashed_bytes(1));
 }
 
-/// Its record is among those of all motions, whose minimum expiry would also block every new freeze.
-#[test]
-#[should_panic(expected = "the freeze executes again")]
-fn known_issue_a_deleted_freeze_of_version_4_executes_again_after_a_reset() {
+/// Returns a ledger of rules version 4 with a freeze, its end and 1,040 motions that are valid for a week.
+fn build_version_4_history() -> (Fixture, Item) {
     let mut fixture = Fixture::with_rules(4, 1, 4);
     let freeze = toggle_freeze(&mut fixture, get_bank(1)).unwrap();
     execute_fundings(&mut fixture, std::iter::repeat_n(TEST_TIME_MS + 7 * DAY_MS, 1_040));
+    (fixture, freeze)
+}
+
+fn upgrade_rules(fixture: &mut Fixture) {
     for upgrade in fixture.ledger.list_due_upgrades() {
         fixture.apply_item(upgrade).unwrap();
     }
     fixture.cross_boundary();
+}
+
+#[test]
+fn a_freeze_of_version_4_stays_executed_when_a_wrong_time_follows_the_upgrade() {
+    let (mut fixture, freeze) = build_version_4_history();
+    upgrade_rules(&mut fixture);
     fixture.time_ms = AHEAD_MS;
     reset_time(&mut fixture);
-    assert!(fixture.decide_item(freeze).is_err(), "the freeze executes again");
+    assert_eq!(fixture.decide_item(freeze), Err(Unorderable::Duplicate { position: 0 }));
+    toggle_freeze(&mut fixture, get_bank(1)).unwrap();
+}
+
+#[test]
+fn a_freeze_that_version_4_has_deleted_does_not_execute_again_after_the_upgrade() {
+    let (mut fixture, freeze) = build_version_4_history();
+    fixture.time_ms = AHEAD_MS;
+    reset_time(&mut fixture);
+    upgrade_rules(&mut fixture);
+    assert_eq!(get_error_code(fixture.decide_item(freeze)), ErrorCode::MotionExpired);
+    fixture.time_ms = TEST_TIME_MS + 7 * DAY_MS + 1;
+    toggle_freeze(&mut fixture, get_bank(1)).unwrap();
+}
+
+/// No record shows whether version 4 has deleted that freeze.
+#[test]
+#[should_panic(expected = "the freeze is refused")]
+fn known_issue_a_reset_under_version_4_blocks_a_freeze_after_the_upgrade() {
+    let (mut fixture, _) = build_version_4_history();
+    fixture.time_ms = AHEAD_MS;
+    reset_time(&mut fixture);
+    upgrade_rules(&mut fixture);
+    assert!(toggle_freeze(&mut fixture, get_bank(2)).is_ok(), "the freeze is refused");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use meridel_types::{
-    BankId, Decision, EquivocationProof, ExclusionCause, Hash, KeyRole, Member, Motion, MotionAction, Nonce,
+    BankId, Decision, EquivocationProof, ExclusionCause, KeyRole, Member, Motion, MotionAction, Nonce,
     Outcome, ProvenVotingKey, RULES_VERSION, Refusal, SignedMotion, SignedStatement, Statement, VotingKey,
 };
 
@@ -164,11 +164,7 @@ impl Reference {
     ) {
         self.check_motion(signed, self.time_ms, findings);
         let (position, action) = (self.size, &signed.motion.action);
-        let mut key = Key::from_hash(signed.motion.compute_digest());
-        // Rules 5 remember their own freezes. One of rules 4 whose record was dropped can execute once more.
-        if self.get_rule_set().separates_own_motions && matches!(action, MotionAction::Freeze { .. }) {
-            key = Key::from_hash(Hash::digest_value("reference/freeze", &key));
-        }
+        let key = Key::from_hash(signed.motion.compute_digest());
         findings.key_uses.push(KeyUse { key, position, kind: UseKind::Item });
         let is_rejected =
             matches!(decision, Decision::Rejected(_)) && !matches!(action, MotionAction::UpgradeRules { .. });

@@ -509,3 +509,13 @@ fn a_freeze_of_version_5_executes_once() {
     assert_eq!(history.pass(MotionAction::Unfreeze { bank, position: 0 }), []);
     assert_eq!(history.append_motion(freeze), [Rule::ExactlyOnce]);
 }
+
+#[test]
+fn a_freeze_of_version_4_does_not_execute_again_under_version_5() {
+    let (mut history, bank) = (History::new(4), get_bank(0));
+    let freeze = history.consortium.approve_motion(MotionAction::Freeze { bank }, 9);
+    assert_eq!(history.append_motion(freeze.clone()), []);
+    assert_eq!(history.pass(MotionAction::Unfreeze { bank, position: 0 }), []);
+    assert_eq!(history.append_motion(SignedMotion::build_upgrade(history.consortium.chain_id, 5)), []);
+    assert_eq!(history.append_motion(freeze), [Rule::ExactlyOnce]);
+}
