@@ -174,7 +174,7 @@ impl Client {
             proof.verify_members().map_err(NodeFailure::InvalidAnswer)?;
             self.verify_certificate(node, &proof.certificate).await?;
             self.fetch_epoch_links(node, epoch).await?;
-            self.update_members(epoch, proof.members).await;
+            self.update_members(epoch, Arc::unwrap_or_clone(proof.members)).await;
         }
         Ok(epoch)
     }

@@ -46,7 +46,8 @@ define_formats! {
     pub struct MemberProof {
         pub certificate: Arc<Certificate>,
         pub state: StateSummary,
-        pub members: Vec<MemberRecord>,
+        /// Shared with the state, since a node reserves memory only for the encoded response.
+        pub members: Arc<Vec<MemberRecord>>,
     }
 }
 

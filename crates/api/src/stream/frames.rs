@@ -155,7 +155,9 @@ impl FrameWriter {
             Ok(()) if new_certificate.is_some() => self.certificate = new_certificate,
             Ok(()) => {}
             Err(error) => {
+                // No reservation covers the capacity, which a client that reads nothing would keep.
                 self.buffer.truncate(start);
+                self.shrink_buffer();
                 self.push_error(id, error, memory);
             }
         }
@@ -188,9 +190,13 @@ impl FrameWriter {
         self.offset += written_count;
         if self.offset >= self.get_unsent_count() {
             self.buffer.drain(..std::mem::take(&mut self.offset));
-            self.buffer.shrink_to(4 * self.buffer.len().max(BUFFER_BYTES));
+            self.shrink_buffer();
         }
         Ok(written_count)
+    }
+
+    fn shrink_buffer(&mut self) {
+        self.buffer.shrink_to(4 * self.buffer.len().max(BUFFER_BYTES));
     }
 }
 
@@ -209,4 +215,23 @@ pub(super) fn encode_refusal(error: Error) -> Vec<u8> {
     let mut bytes = STREAM_PREAMBLE.to_vec();
     append_frame(&mut bytes, &ServerFrame::Close(error));
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use meridel_types::Hash;
+
+    use super::*;
+    use crate::memory::{MemoryPool, Quota};
+
+    #[test]
+    fn refused_response_leaves_no_buffer_capacity() {
+        let mut memory = Reservation::new(Quota::new(MemoryPool::new(64 << 20, 1)), usize::MAX);
+        memory.grow(32 << 20);
+        let response = Response::ConsistencyProof(vec![Hash([0; 32]); 400_000]);
+        let mut writer = FrameWriter::default();
+        writer.push_response(0, response, true, None, &mut memory);
+        assert!(writer.get_unsent_count() < 1_000, "the response is not refused");
+        assert!(writer.buffer.capacity() <= 4 * BUFFER_BYTES, "the capacity is {}", writer.buffer.capacity());
+    }
 }

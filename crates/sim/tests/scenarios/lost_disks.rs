@@ -1,6 +1,6 @@
 //! Lost disks together with n - 2f - 1 liars, and every way in which a node learns of its loss.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use meridel_replica::Message;
 use meridel_sim::{
@@ -300,17 +300,19 @@ fn a_node_proves_the_members_without_a_quorum() -> TestResult {
             cluster.commit_batch(0, "later")?;
         }
         (1..5).for_each(|node| cluster.crash_node(node));
-        let operation = cluster.send_request(0, Request::GetMemberProof, Retry::Never);
+        let operations = [(); 2].map(|()| cluster.send_request(0, Request::GetMemberProof, Retry::Never));
         cluster.run_for(SECOND_US)?;
-        let Some(Response::MemberProof(mut proof)) = cluster.find_response(operation).cloned() else {
-            panic!("no proof")
-        };
+        let [mut proof, concurrent] = operations.map(|operation| match cluster.find_response(operation) {
+            Some(Response::MemberProof(proof)) => proof.clone(),
+            response => panic!("{response:?} is no member proof"),
+        });
+        assert!(Arc::ptr_eq(&proof.members, &concurrent.members), "each response has a copy of the list");
         assert_eq!(
             (proof.verify_members(), proof.certificate.header.epoch),
             (Ok(()), has_later_commit.into())
         );
         assert_eq!(proof.members[4].status, MemberStatus::Excluded { position: 0 });
-        proof.members[4].status = MemberStatus::Voter;
+        Arc::make_mut(&mut proof.members)[4].status = MemberStatus::Voter;
         assert!(proof.verify_members().is_err());
         proof.state.members_hash = compute_members_hash(&proof.members);
         assert!(proof.verify_members().is_err());

@@ -88,7 +88,7 @@ fn build_member_proof(ledger: &Ledger, certificate: &Verified<Certificate>) -> M
     MemberProof {
         certificate: certificate.to_arc(),
         state: ledger.build_summary(),
-        members: ledger.get_members().to_vec(),
+        members: ledger.share_members(),
     }
 }
 
