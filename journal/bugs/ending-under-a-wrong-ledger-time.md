@@ -6,7 +6,7 @@
 
 **Cause.** An ending kept the time of its entry. By that time every earliest time within the lead had passed, and every acceptance within it came first.
 
-**Fix.** Before a scan, the journal stores the resets that closed new epochs. An entry whose time a reset has undone counts with that motion's `to_ms`. Until the reset, the local clock stands in, which only postpones, since nothing is signed meanwhile.
+**Fix.** The scan stores the resets. An entry whose time a reset has undone counts with that motion's `to_ms`. Until the reset, the local clock stands in, which only postpones, since nothing is signed meanwhile.
 `to_ms` can precede the entry, so for another client's cancellation in a lead, every message from before the scan counts as earlier.
 
 | Option | Why not |
@@ -15,7 +15,7 @@
 | Compare with the local clock at the check | It shows nothing once the lead has passed. |
 | The time of the first entry after the reset | On an idle ledger it follows the correction. |
 
-**Cost.** One page of history for each new epoch, and a search by time for each reset.
+**Cost.** A search by time for each reset. The first fix also read the end of each epoch, which [delayed payments](scan-downloads-each-epochs-end.md).
 
 **What remains.** A lead that ends without a reset counts as correct. The conversion knows no position of a withdrawal, so it takes one at a time that the lead had too as ahead, and pays a copy from after the reset, as 0.5.0 did.
 

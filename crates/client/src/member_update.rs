@@ -6,8 +6,8 @@
 use std::{sync::Arc, time::Duration};
 
 use meridel_types::{
-    Decision, Entry, EntryBody, Hash, KeyRole, LedgerCommitment, MemberRecord, MemberStatus, MotionAction,
-    Nonce, ReadQuery, compute_members_hash,
+    Decision, Entry, EntryBody, EpochLink, Hash, KeyRole, LedgerCommitment, MemberRecord, MemberStatus,
+    MotionAction, Nonce, ReadQuery, compute_members_hash,
 };
 
 use crate::{Client, ClientError, MemberList, NodeFailure, VerifiedRead};
@@ -156,7 +156,7 @@ impl Client {
             let (previous, mut tail) = (members.clone(), Vec::new());
             let mut is_complete = false;
             while !is_complete {
-                is_complete = self.extend_tail(&mut tail, epoch, ledger, &mut budget_bytes).await?;
+                is_complete = self.extend_tail(&mut tail, epoch, ledger, &mut budget_bytes).await.ok()??;
                 members.clone_from(&previous);
                 let mut has_changed = false;
                 for (position, entry) in (ledger.size - tail.len() as u64..).zip(&tail) {
@@ -174,6 +174,15 @@ impl Client {
         check_members_hash(members, expected_hash).await
     }
 
+    /// Returns the last entries of the epoch that `link` closes. They include each motion that has closed it.
+    pub async fn read_closing_entries(&self, link: &EpochLink) -> Result<Vec<Entry>, ClientError> {
+        let (header, mut tail, mut budget_bytes) = (link.certificate.header, Vec::new(), usize::MAX);
+        while self.extend_tail(&mut tail, header.epoch, header.ledger, &mut budget_bytes).await?
+            == Some(false)
+        {}
+        Ok(tail)
+    }
+
     /// Prepends as many entries as `tail` has, or one, to the last entries of `epoch`. Returns whether it now has all
     /// changes of members: they are in the closing block, and no batch follows one. Returns `None` past the budget.
     async fn extend_tail(
@@ -182,13 +191,15 @@ impl Client {
         epoch: u64,
         ledger: LedgerCommitment,
         budget_bytes: &mut usize,
-    ) -> Option<bool> {
+    ) -> Result<Option<bool>, ClientError> {
         let end = ledger.size - tail.len() as u64;
         let start = end.saturating_sub(tail.len().max(1) as u64);
         let (mut reader, mut entries) = (self.read_history(start, ledger).with_end(end), Vec::new());
-        while let Some(page) = reader.read_page().await.ok()? {
-            (*budget_bytes > 0).then_some(())?;
-            *budget_bytes = budget_bytes.saturating_sub(borsh::object_length(&page.entries).ok()?);
+        while let Some(page) = reader.read_page().await? {
+            if *budget_bytes == 0 {
+                return Ok(None);
+            }
+            *budget_bytes = budget_bytes.saturating_sub(borsh::object_length(&page.entries).unwrap_or(0));
             entries.extend(page.entries);
         }
         entries.append(tail);
@@ -199,6 +210,6 @@ impl Client {
         };
         let first_index = entries.iter().rposition(is_earlier).map_or(0, |index| index + 1);
         *tail = entries.split_off(first_index);
-        Some(first_index > 0 || start == 0)
+        Ok(Some(first_index > 0 || start == 0))
     }
 }

@@ -2,16 +2,13 @@
 
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{DAY_MS, Decision, EntryBody, LedgerCommitment, MotionAction};
+use meridel_types::{DAY_MS, Decision, Entry, EntryBody, MotionAction};
 
 use crate::journal::{
     Journal, keys::Table, payments::find_first_acceptance_ms, records::Records, retention::RETENTION_MS,
 };
-
-/// The number of entries in each step of the backward search for a motion.
-const SEARCH_STEP_COUNT: u64 = 64;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct TimeReset {
@@ -27,58 +24,57 @@ pub(super) fn list_time_resets(records: Records) -> Result<Vec<TimeReset>> {
     Ok(resets.into_iter().map(|(_, reset)| reset).collect())
 }
 
+/// Returns the `to_ms` of the reset in `entry`, which has closed its epoch.
+fn find_reset_time_ms(entry: &Entry) -> Option<u64> {
+    let EntryBody::Motion { motion, decision: Decision::Applied { .. } } = &entry.body else { return None };
+    let MotionAction::ResetTime { to_ms, .. } = motion.motion.action else { return None };
+    Some(to_ms)
+}
+
 impl Journal {
-    /// Stores the resets that have closed an epoch before `epoch`, apart from those that precede every pending
-    /// payment and the index.
-    pub(in crate::journal) async fn record_time_resets(&self, epoch: u64, ledger_time_ms: u64) -> Result<()> {
-        let find_start = move |records: Records| {
-            let start_epoch = records.find_value(&Table::TimeResetEpoch.build_key(&[]))?.unwrap_or(0u64);
-            (start_epoch < epoch).then(|| Ok((start_epoch, find_first_acceptance_ms(records)?))).transpose()
-        };
-        let Some((start_epoch, acceptance_ms)) = self.database.run_operation(find_start).await? else {
-            return Ok(());
-        };
-        let start_ms = ledger_time_ms.saturating_sub(RETENTION_MS).min(acceptance_ms.unwrap_or(u64::MAX));
-        let mut resets = Vec::new();
-        for link in self.client.fetch_links_before(epoch).await?.iter().skip(start_epoch as usize) {
-            let closing = link.certificate.header.ledger;
-            if closing.time_ms >= start_ms.saturating_sub(DAY_MS)
-                && let Some(to_ms) = self.find_reset_time_ms(closing).await?
-            {
-                let position = self.client.find_position_by_time(to_ms, closing.size).await?;
-                let first_ms = self.client.get_committed_receipt(position).await?.entry.time_ms;
-                let ahead_ms = first_ms..closing.time_ms.saturating_add(1);
-                resets.push(TimeReset { end_position: closing.size, ahead_ms, to_ms });
-            }
+    /// Stores the resets among `entries`. A scan calls it for each page, before the cursor passes that.
+    pub(in crate::journal) async fn record_time_resets(&self, entries: &[Entry]) -> Result<()> {
+        for entry in entries {
+            let Some(to_ms) = find_reset_time_ms(entry) else { continue };
+            self.client.fetch_membership(entry.epoch + 1).await?;
+            let link = self.client.fetch_links_before(entry.epoch + 1).await?.pop();
+            let end_position =
+                link.context("the epoch of a reset has no link")?.certificate.header.ledger.size;
+            let position = self.client.find_position_by_time(to_ms, end_position).await?;
+            let first_ms = self.client.get_committed_receipt(position).await?.entry.time_ms;
+            let reset =
+                TimeReset { end_position, ahead_ms: first_ms..entry.time_ms.saturating_add(1), to_ms };
+            let key = Table::TimeResets.build_number_key(end_position, &[]);
+            self.database.run_operation(move |records| records.put_value(&key, &reset)).await?;
         }
-        let store = move |records: Records| {
-            for reset in &resets {
-                records.put_value(&Table::TimeResets.build_number_key(reset.end_position, &[]), reset)?;
-            }
-            records.put_value(&Table::TimeResetEpoch.build_key(&[]), &epoch)
-        };
-        Ok(self.database.run_operation(store).await?)
+        Ok(())
     }
 
-    /// Returns the `to_ms` of the reset that has closed the epoch at `closing`. Its entry has the closing time.
-    async fn find_reset_time_ms(&self, closing: LedgerCommitment) -> Result<Option<u64>> {
-        let (mut end, mut has_other_time) = (closing.size, false);
-        while end > 0 && !has_other_time {
-            let start = end.saturating_sub(SEARCH_STEP_COUNT);
-            let mut reader = self.client.read_history(start, closing).with_end(end);
-            while let Some(page) = reader.read_page().await? {
-                for entry in &page.entries {
-                    has_other_time |= entry.time_ms != closing.time_ms;
-                    if let EntryBody::Motion { motion, decision: Decision::Applied { .. } } = &entry.body
-                        && let MotionAction::ResetTime { from_ms, to_ms } = motion.motion.action
-                        && from_ms == closing.time_ms
-                    {
-                        return Ok(Some(to_ms));
-                    }
-                }
+    /// Stores the resets that precede a scan from `position`, apart from those that precede every pending payment and
+    /// the index.
+    pub(in crate::journal) async fn record_earlier_time_resets(
+        &self,
+        position: u64,
+        ledger_time_ms: u64,
+    ) -> Result<()> {
+        let acceptance_ms = self.database.run_operation(find_first_acceptance_ms).await?;
+        let start_ms = ledger_time_ms.saturating_sub(RETENTION_MS).min(acceptance_ms.unwrap_or(u64::MAX));
+        let mut first_position = 0;
+        for link in self.client.fetch_links_before(self.client.get_verifier().get_newest_epoch()).await? {
+            let closing = link.certificate.header.ledger;
+            if std::mem::replace(&mut first_position, closing.size) < position
+                && closing.time_ms >= start_ms.saturating_sub(DAY_MS)
+            {
+                self.record_time_resets(&self.client.read_closing_entries(&link).await?).await?;
             }
-            end = start;
         }
-        Ok(None)
+        let mark = |records: Records| records.put_value(&Table::HasEarlierTimeResets.build_key(&[]), &());
+        Ok(self.database.run_operation(mark).await?)
+    }
+
+    /// False for a journal whose cursor is from a release before 0.6.0, until [`Self::record_earlier_time_resets`].
+    pub(in crate::journal) async fn has_earlier_time_resets(&self) -> Result<bool> {
+        let find = |records: Records| records.find_value_length(&Table::HasEarlierTimeResets.build_key(&[]));
+        Ok(self.database.run_operation(find).await?.is_some())
     }
 }
