@@ -20,9 +20,7 @@ A client cannot tell a slow link from a node that sends slowly, except by asking
 The copy closest to its end is never ended. If it is slow, it costs no bandwidth, and ends no other. The schedule that asks f + 1 nodes
 within the timeout is unchanged. A liar that keeps up half the rate of a correct node can still delay a call by a few transfer times.
 
-A node may end other copies in only one attempt of a call. Without that bound, a model tester's liar declared a short response in each attempt, ended the correct copy, and
-sent garbage: neither client got a page of 20 s within 80 s. Within its one attempt, a liar that sends in bursts can still end several copies.
-`test_short_invalid_responses_do_not_end_every_correct_download` covers the Python client, and `short_invalid_pages_do_not_end_every_correct_download` the Rust client. Both were seen to fail without the fix.
+A node may end other copies in only one attempt of a call, or [a liar ends every correct one](bugs/short-responses-end-every-download.md).
 
 The stream has no way to stop a frame, so the client closes a connection whose large frame no call awaits.
 Extending the timeout of a call that makes progress was rejected: during a halt, one liar could hold any call for 17 minutes. Instead a page of the

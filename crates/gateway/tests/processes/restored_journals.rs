@@ -1,12 +1,21 @@
 //! The limits of a token outlast a restore, and the alert on foreign debits a restart.
 
-use std::fs;
+use std::{
+    fs,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use meridel_gateway::create_backup;
 use meridel_keystore::create_private_file;
 use meridel_types::{Batch, ErrorCode, HistoryCheck};
 
-use crate::fixture::*;
+use crate::{
+    first_scan::{add_large_batches, start_behind_proxy},
+    fixture::*,
+};
 
 const OTHER_TOKEN: &str = "0123456789abcdef0123456789abcdef-other";
 
@@ -107,6 +116,30 @@ fn payment_from_an_outage_is_refused_if_a_lost_signature_has_used_its_limit() {
         let post = |amount| gateway.post_json("", &build_json("new", &[(0, amount)])).status;
         assert_eq!([501, 500].map(post), [403, 200]);
     }
+}
+
+/// The restored journal accepts the retry while its scan has stalled before the entry.
+#[apply(register_test!)]
+fn retry_of_an_earlier_days_payment_is_free_after_a_restore() {
+    let mut cluster = Cluster::start_at_noon();
+    let config = format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000");
+    let (gateway, lost) = (cluster.try_start_gateway(0, &config).unwrap(), build_json("lost", &[(0, 1000)]));
+    wait_until(|| gateway.get_path("/healthz").status == 200);
+    back_up_journal(&gateway);
+    add_large_batches(&cluster, 2, "other", 60);
+    let position = gateway.post_json("wait_ms=90000", &lost).to_json()["position"].as_u64().unwrap();
+    restore_journal(&cluster, gateway);
+    cluster.advance_clock(DAY_S);
+    let (is_stalled, barrier) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::new()));
+    let proxy_barrier = Arc::clone(&barrier);
+    let gateway =
+        start_behind_proxy(&cluster, &config, Arc::clone(&is_stalled), move || *proxy_barrier.wait());
+    wait_until(|| is_stalled.load(Ordering::Relaxed));
+    assert_eq!(gateway.post_json("wait_ms=0", &lost).status, 202);
+    barrier.set(false).unwrap();
+    assert_eq!(gateway.wait_for_position("lost"), position);
+    let post = |amount| gateway.post_json("wait_ms=90000", &build_json("new", &[(0, amount)])).status;
+    assert_eq!([1001, 1000].map(post), [403, 200]);
 }
 
 #[apply(register_test!)]
