@@ -41,3 +41,16 @@ A model tester then made 25 runs of 120 s on four commits up to 4f3a51ac, on a m
 | 201 | `gateway_loss` | About 310 late payments needed 80 s for their results, after a used allowance and a new payment key. None was lost, and it did not repeat. |
 | 301 | `progress`, `slow_progress` | The batches were ordered, but the client waited only 1 s for each receipt; it now waits 5 s at the end. The heal of 10.1 s was not analysed. |
 | 307 | `slow_progress` | The ledger committed in every second, but the probe waits only 0.4 s for each receipt. |
+
+## A review of those rules
+
+A model that had not written them compared them with the documents. Each tightened condition has a planted violation that the earlier rule accepted.
+
+| Rule | What it accepted | Now |
+|---|---|---|
+| `retry_position` | The receipt of the conflict that the ledger records for a retry without derived UETRs | Only the earlier of the two entries |
+| `withdrawn_copy` | A copy that was ordered and did not settle; any copy that `meridel submit` had also sent; all copies after a restore that preceded the withdrawal | No entry for any of its transfers. Only another journal's `submit` excuses it, and a restored journal is judged by its own acceptances. |
+| `false_withdrawal` | Any DS02 after a restore, after a `DELETE` that got 404 or 409, or of a correction that followed a cancellation | The restore's own withdrawals are recorded, and the load sends such corrections. |
+| The wait of 5 s for each receipt while the check drains | | Unchanged. It is the client's timeout, and half the limit of progress. The drain still ends after 45 s, and `slow_progress` does not use it. |
+
+A copy that 0.5.0 held at the upgrade stays exempt, since the record cannot show whether that release had signed it.

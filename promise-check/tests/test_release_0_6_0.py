@@ -51,11 +51,13 @@ def build_old_send_time(send_time):
     return {**fields, "first_send_times": {fields["batch_descriptions"][0][0]: send_time}}
 
 
-def build_copies(paid_id=None, copy_time=10, deleted_id="a", withdrawn_id="a", **fields):
+def build_copies(
+    paid_id=None, copy_time=10, deleted_id="a", withdrawn_id="a", outcome="settled", requests=(), **fields
+):
     """Returns fields in which `a` is accepted at time 1, its copy `b` at `copy_time`, and `deleted_id` is
-    withdrawn at 20.
+    withdrawn at 20. Each of `requests` is (batch id, method, start, status, fields).
     """
-    bodies = {batch_id: build_batch(batch_id, "settled") for batch_id in "ab"}
+    bodies = {batch_id: build_batch(batch_id, outcome) for batch_id in "ab"}
     fields = build_scenario(
         *[bodies[paid_id]] if paid_id else [], sent_bodies=list(bodies.values()), **fields
     )
@@ -76,9 +78,45 @@ def build_copies(paid_id=None, copy_time=10, deleted_id="a", withdrawn_id="a", *
             ("b", "POST", copy_time, 202, pending),
             (deleted_id, "DELETE", 20, 200, withdrawn),
             (withdrawn_id, "GET", 40, 200, withdrawn),
+            *requests,
         ]
     ]
     return fields
+
+
+def build_submitted_copy(config):
+    return build_copies(
+        "b", requests=[("b", "submit", 12, 5, {"report": {"config": config, "transfers": []}})]
+    )
+
+
+def build_restored_copies(repeated_ids):
+    """Returns fields in which `b` settles, and a journal from time 13 has accepted `repeated_ids`."""
+    requests = [
+        (batch_id, "POST", 14 + 2 * index, 202, build_report("pending"))
+        for index, batch_id in enumerate(repeated_ids)
+    ]
+    return build_copies("b", requests=requests, restore_times={PAYER: [13]})
+
+
+def build_restored_withdrawal(has_request):
+    """Returns fields in which `a` is withdrawn after a restore, whose procedure may have requested that."""
+    fields = build_copies(deleted_id="b", copy_time=30, restore_times={PAYER: [15]})
+    fields["scenario_requests"] = [item for item in fields["scenario_requests"] if item["method"] != "DELETE"]
+    if has_request:
+        fields["scenario_messages"][PAYER, "S1"][0]["restore_withdrawal_time"] = 16
+    return fields
+
+
+def build_refused_withdrawal(status):
+    fields = build_copies()
+    fields["scenario_requests"][2].update(status=status, report={"message": ""})
+    return fields
+
+
+def build_cancelled_original(copy_time):
+    """Returns fields in which the ledger has cancelled `a`, and its copy `b` is withdrawn."""
+    return build_copies("a", copy_time, withdrawn_id="b", outcome="cancelled")
 
 
 def build_full_queue(last_queued_count, version=5):
@@ -112,6 +150,14 @@ def build_retry(uetr_version=8, amount=1):
     )
 
 
+def build_conflicting_retry(position):
+    """Returns fields in which the ledger has also recorded that retry, whose answer is `position`."""
+    fields, conflict = build_retry(), build_batch("a", "settled")
+    conflict["batch"]["result"] = "conflict"
+    answers = [{**answer, "position": position, "size": 2} for answer in fields["answers"]]
+    return build_fields(fields["history"][0]["body"], conflict, answers=answers, leaf_hashes=[b"", b""])
+
+
 # Each example is (rule, correct fields, fields with a planted violation).
 EXAMPLES = [
     ("id_spelling", build_spellings(ledger_size=1), build_spellings()),
@@ -128,6 +174,7 @@ EXAMPLES = [
     ("execution", build_full_queue(512, version=4), build_full_queue(496, version=4)),
     ("retry_position", build_retry(), build_retry(uetr_version=4)),
     ("retry_position", build_retry(), build_retry(amount=2)),
+    ("retry_position", build_conflicting_retry(0), build_conflicting_retry(1)),
     ("membership", build_upgrade(), build_upgrade(epoch=0)),
     ("rules_version", build_upgrade(), build_upgrade(upgrade=None)),
     ("rules_version", build_upgrade(answers=build_read(1)), build_upgrade(answers=build_read(2))),
@@ -143,6 +190,12 @@ EXAMPLES = [
     ("withdrawn_copy", build_copies("b", upgrade=(4, 30)), build_copies("b", upgrade=(4, 15))),
     ("false_withdrawal", build_copies(withdrawn_id="b"), build_copies(withdrawn_id="b", copy_time=30)),
     ("false_withdrawal", build_copies(), build_copies(deleted_id="b")),
+    ("withdrawn_copy", build_copies(), build_copies("b", outcome="insufficient_funds")),
+    ("withdrawn_copy", build_submitted_copy("other-client.toml"), build_submitted_copy("client.toml")),
+    ("withdrawn_copy", build_restored_copies("ba"), build_restored_copies("ab")),
+    ("false_withdrawal", build_restored_withdrawal(True), build_restored_withdrawal(False)),
+    ("false_withdrawal", build_refused_withdrawal(503), build_refused_withdrawal(409)),
+    ("false_withdrawal", build_cancelled_original(10), build_cancelled_original(30)),
 ]
 
 

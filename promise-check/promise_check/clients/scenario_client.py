@@ -444,7 +444,10 @@ class ScenarioClient:
                 # later ones pass.
                 if open_items:
                     send_again(open_items[-1])
-                elif gateway.send_request(path, method="DELETE")[0] == 409 and not (
+                    continue
+                for item in items:
+                    item.setdefault("restore_withdrawal_time", time.monotonic())
+                if gateway.send_request(path, method="DELETE")[0] == 409 and not (
                     items[-1]["is_final"] or items[-1]["is_refused"]
                 ):
                     send_again(items[-1])

@@ -64,7 +64,10 @@ class ScenarioWorkload(ScenarioClient):
     def run_waiting_transfer(
         self, gateway: Gateway, generator: random.Random, message: JsonObject | None = None
     ) -> None:
-        """Sends a payment that may wait in the ledger, sometimes with a copy behind it, and cancels it."""
+        """Sends a payment that may wait in the ledger, sometimes with a copy behind it, and cancels it.
+
+        It may then repeat the message, or correct it under a new id.
+        """
         if not message:
             transfers = [
                 self.build_transfer(
@@ -93,7 +96,10 @@ class ScenarioWorkload(ScenarioClient):
                     break
                 time.sleep(0.2)
         if generator.random() < 0.3 and not self.workload.is_stopped:
-            self.repeat_request(gateway, message, "POST", 300)
+            is_correction = generator.random() < 0.5
+            self.repeat_request(
+                gateway, self.copy_message(gateway, message) if is_correction else message, "POST", 300
+            )
 
     def run_held_copies(self, gateway: Gateway, generator: random.Random) -> None:
         """Sends a held payment and its copies, withdraws one of them, and sometimes corrects it under a new

@@ -10,16 +10,15 @@ from promise_check.rules.violations import CheckRule
 from promise_check.specification import DAY_MS, ERROR_CODES, ERROR_STATUSES, GENERAL_CODES, RULES_VERSION
 
 
-def is_derived_copy(entry: JsonObject, content_hash: bytes) -> bool:
-    """Returns whether `entry` took its id with the content `content_hash` and derived UETRs.
-
-    By docs/api.md, its receipt answers a retry without those UETRs.
-    """
-    if not (body := entry["body"].get("batch")) or body["result"] == "conflict":
-        return False
-    batch = body["batch"]["batch"]
-    stated_batch = {**batch, "transfers": remove_derived_uetrs(batch["transfers"])}
-    return compute_content_hash(batch) != compute_content_hash(stated_batch) == content_hash
+def find_derived_positions(history: list[JsonObject]) -> dict[bytes, int]:
+    """Maps the content of each batch without its derived UETRs to the entry that took its id with them."""
+    positions: dict[bytes, int] = {}
+    for position, entry in enumerate(history):
+        if (body := entry["body"].get("batch")) and body["result"] != "conflict":
+            batch = body["batch"]["batch"]
+            if (transfers := remove_derived_uetrs(batch["transfers"])) != batch["transfers"]:
+                positions.setdefault(compute_content_hash({**batch, "transfers": transfers}), position)
+    return positions
 
 
 def check_certified_answers(replay: Replay, check_rule: CheckRule) -> None:
@@ -29,6 +28,7 @@ def check_certified_answers(replay: Replay, check_rule: CheckRule) -> None:
         replay.fault_bound,
         replay.timeline.get_proven_size,
     )
+    derived_positions = find_derived_positions(history)
     for answer in record.answers:
         label = f"{answer['kind']} from {answer['node']} at size {answer['size']}"
         check_rule(
@@ -97,16 +97,20 @@ def check_certified_answers(replay: Replay, check_rule: CheckRule) -> None:
             "position",
             position,
         )
+        # By docs/api.md, the receipt of an earlier copy with derived UETRs answers a retry, and not the
+        # conflict that the ledger records for it.
+        candidates = (
+            table.get(answer["content_hash"]) for table in (replay.positions_by_content, derived_positions)
+        )
+        expected_position = min((item for item in candidates if item is not None), default=None)
         check_rule(
-            not answer["content_hash"]
-            or replay.positions_by_content.get(answer["content_hash"]) == position
-            or (position < len(history) and is_derived_copy(history[position], answer["content_hash"])),
+            not answer["content_hash"] or position == expected_position,
             "retry_position",
             label,
             "position",
             position,
             "expected",
-            replay.positions_by_content.get(answer["content_hash"]),
+            expected_position,
         )
         if "batch_key" in answer and position < len(history):
             body = history[position]["body"].get("batch")
