@@ -1,9 +1,16 @@
-# A library's copy with the stated date outlasts a withdrawal (open)
+# A library's copy with the stated date outlasted a withdrawal
 
-**Found by** the promise check, seed 104, and repeated by a model tester, also on 0.5.0. A file has the `date` of today and a value date in seven days or more. After its withdrawal, a library's copy with today's `date` settles.
+**Found by** the promise check, seed 104, and repeated by a model tester, also on 0.5.0. A file has the `date` of today and a value date in seven days or more. After its withdrawal, a library's copy with today's `date` settled.
 
-**Cause.** A value date that is over four days later replaces the batch's date, and the cancellation covers six days on either side of that. The journal does not keep the stated date.
+**Cause.** A value date that is over four days later replaces the batch's date, and the cancellation covered six days on either side of that. The journal did not keep the stated date.
 
-**Next step,** not tried yet: keep the stated date with the payment, and publish a second record for it. One record from the stated date to the value date would refuse equal payments for up to a year.
+**Fix.** A withdrawal covers every date that a copy of its file can have. The payment keeps `replaced_date`, and `list_cancelled_copies` gives the records for each entry of a withdrawal, and for their repetition after a new key.
+A payment that 0.5.0 has accepted gets that date when the upgrade reads its request again. One record from the stated date to the value date would refuse equal payments for up to a year.
 
-**Test.** `known_issue_a_librarys_copy_with_the_stated_date_outlasts_a_withdrawal`.
+A cancellation needs no second record: a transfer waits only from its value date on, when the window of a date that is seven days earlier has ended.
+
+**Cost.** 20 bytes in the entry, and one more of the bank's 2,048 listed cancellations.
+
+**What remains.** A withdrawal under 0.5.0 has deleted the request, so nothing has its stated date. Such a copy can settle until that date's window ends, at most six days after it.
+
+**Tests.** `withdrawal_stops_a_librarys_copy_with_the_stated_date_or_the_value_date` and `payment_of_an_earlier_release_gets_the_replaced_date_of_its_reading`. Both were seen to fail without the fix.

@@ -47,6 +47,15 @@ pub(crate) fn list_cancelled_forms(batch: &Batch) -> Vec<CancelledBatch> {
     outright.iter().chain([batch]).map(CancelledBatch::from_withdrawal).collect()
 }
 
+impl Payment {
+    /// Names the copies that a library may sign: with the date of the batch, or with the one that it has replaced.
+    pub(crate) fn list_cancelled_copies(&self) -> Vec<CancelledBatch> {
+        let own = CancelledBatch::from_withdrawal(&self.batch);
+        let replaced = self.original.replaced_date.map(|date| CancelledBatch::from_key(own.key, date));
+        replaced.into_iter().chain([own]).collect()
+    }
+}
+
 pub(crate) struct Record {
     pub withdrawal: Withdrawal,
     pub cancelled_batches: Vec<CancelledBatch>,
@@ -62,20 +71,21 @@ impl Record {
     }
 
     /// Withdraws `message`, and revokes every signature.
-    pub fn from_withdrawal(message: &WithdrawnMessage, cancelled_batch: CancelledBatch) -> Self {
+    pub fn from_withdrawal(message: &WithdrawnMessage, cancelled_batches: Vec<CancelledBatch>) -> Self {
         let withdrawal =
             Withdrawal { min_ledger_size: MAX_LEDGER_SIZE, message: encode(message), delegation: None };
-        Self { withdrawal, cancelled_batches: vec![cancelled_batch], expires_at_ms: None }
+        Self { withdrawal, cancelled_batches, expires_at_ms: None }
     }
 
     /// The id covers every field but the delegation, so a repetition on the same day gets the first receipt.
     fn into_batch(self, client: &Client, date: Date) -> Batch {
-        let Self { withdrawal, cancelled_batches, expires_at_ms } = self;
+        let Self { withdrawal, mut cancelled_batches, expires_at_ms } = self;
         let batch = client.build_batch("", date, false, Vec::new());
         let expires_at_ms = expires_at_ms.unwrap_or(u64::MAX).min(batch.get_window_ms().end);
         // Only a payment with a mistyped date, which no check has refused yet, exceeds the ledger's limit.
         let max_date = Date(date.0.saturating_add(MAX_CANCELLATION_DAYS));
-        if cancelled_batches.iter().all(|batch| batch.last_date > max_date) {
+        cancelled_batches.retain(|batch| batch.last_date <= max_date);
+        if cancelled_batches.is_empty() {
             let digest = Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date));
             return Batch {
                 batch_id: format_withdrawal_id(digest),
@@ -128,7 +138,7 @@ impl Driver {
     ) -> Result<()> {
         for form in payment.find_form_without_terms().iter().chain([&**payment]) {
             let message = WithdrawnMessage::new(form);
-            let record = Record::from_withdrawal(&message, CancelledBatch::from_withdrawal(&form.batch));
+            let record = Record::from_withdrawal(&message, form.list_cancelled_copies());
             self.publish_record(record, time_ms, sender).await?;
         }
         ensure!(self.journal.confirm_own_withdrawal(Arc::clone(payment)).await?, "the record had no effect");

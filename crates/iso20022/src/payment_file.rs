@@ -58,6 +58,9 @@ pub struct OriginalMessage {
     /// Whether the message has no id of its own, so that `message_id` comes from its transactions.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_generated_id: bool,
+    /// The `date` of the file, if a later day of settlement replaces it in the batch. A library's copy may still have it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_date: Option<Date>,
     /// Such as `pacs.009.001.08`.
     pub message_name: String,
     pub transactions: Vec<OriginalTransaction>,
@@ -268,6 +271,7 @@ impl OriginalMessage {
             message_id: batch_id.into(),
             placeholder_id: None,
             has_generated_id: false,
+            replaced_date: None,
             message_name: NOT_PROVIDED.into(),
             transactions: transactions.collect(),
         }

@@ -13,7 +13,7 @@ use super::{
     retention::schedule_deletion,
     withdrawals::{is_withdrawn, record_unpublished_withdrawal},
 };
-use crate::{cancellation::list_cancelled_forms, message::Payment};
+use crate::message::Payment;
 
 impl Payment {
     /// Returns a leg as its file reads without the terms, which no file can state.
@@ -92,9 +92,12 @@ pub(super) fn insert_own_cancellations(records: Records, batches: &[CancelledBat
 
 /// Call it for each payment that the gateway reports as withdrawn.
 pub(super) fn record_own_withdrawal(records: Records, payment: &Payment) -> Result<()> {
-    insert_own_cancellations(records, &list_cancelled_forms(&payment.batch))?;
+    let outright = payment.find_form_without_terms();
+    for form in outright.iter().chain([payment]) {
+        insert_own_cancellations(records, &form.list_cancelled_copies())?;
+    }
     // Version 0.5.0 withdrew a leg only with its terms.
-    match payment.find_form_without_terms() {
+    match outright {
         Some(outright) if !is_withdrawn(records, &outright, &outright.compute_identity())? => {
             record_unpublished_withdrawal(records, &outright)
         }

@@ -191,7 +191,7 @@ fn build_key(table: Table, batch_id: &str) -> Vec<u8> {
     table.build_id_key(batch_id, batch_id.as_bytes())
 }
 
-fn store_payment(records: Records, sequence: u64, payment: &Payment) -> Result<()> {
+pub(super) fn store_payment(records: Records, sequence: u64, payment: &Payment) -> Result<()> {
     records
         .put_value(&build_key(Table::Payments, &payment.batch.batch_id), &(sequence, encode_payment(payment)))
 }

@@ -14,7 +14,7 @@ use meridel_types::Error;
 use super::{
     Journal,
     keys::Table,
-    payments::read_payment,
+    payments::{read_payment, store_payment},
     pending::{Event, Pending, apply_event, apply_to_all, find_pending, is_pending_and, list_pending},
     records::Records,
 };
@@ -96,6 +96,12 @@ pub(super) fn verify_reading(
     {
         return Ok(false);
     }
+    // Releases up to 0.5.0 did not store it.
+    if stored.original.replaced_date.is_none() && reading.original.replaced_date.is_some() {
+        let mut payment = Payment::clone(&stored);
+        payment.original.replaced_date = reading.original.replaced_date;
+        store_payment(records, sequence, &payment)?;
+    }
     apply_event(records, sequence, Event::Verify { deadline_ms })?;
     Ok(!is_pending_and(records, sequence, Pending::is_suspended)?)
 }
@@ -137,6 +143,20 @@ mod tests {
                 );
                 assert_eq!(is_pending_and(records, sequence, Pending::is_suspended).unwrap(), !expected);
             }
+        });
+    }
+
+    #[test]
+    fn payment_of_an_earlier_release_gets_the_replaced_date_of_its_reading() {
+        run_with_records(|records| {
+            let payment = build_payment(5, "UTC");
+            let sequence = insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
+            apply_to_all(records, &Event::Upgrade).unwrap();
+            let mut reading = payment.clone();
+            reading.original.replaced_date = Some(meridel_types::Date(payment.batch.date.0 - 30));
+            assert!(verify_reading(records, sequence, &reading, None).unwrap());
+            let stored = read_payment(records, "rent").unwrap().payment;
+            assert_eq!(stored.list_cancelled_copies(), reading.list_cancelled_copies());
         });
     }
 

@@ -1,7 +1,7 @@
 //! A withdrawn payment stays withdrawn, and a withdrawal is confirmed only if the payment cannot settle.
 
 use meridel_gateway::journal::Journal;
-use meridel_types::{Batch, ErrorCode};
+use meridel_types::{Batch, Date, ErrorCode};
 
 use crate::{fixture::*, held_payments::wait_for_codes};
 
@@ -67,17 +67,34 @@ fn known_issue_a_withdrawal_is_not_confirmed_in_a_halt() {
 }
 
 #[apply(register_test!)]
-fn known_issue_a_librarys_copy_with_the_stated_date_outlasts_a_withdrawal() {
-    let cluster = Cluster::start_at_noon();
-    let gateway = cluster.start_gateway(0);
-    let codes = [("near", 1, 6), ("distant", 2, 7)].map(|(batch_id, uetr_number, day_count)| {
-        assert_eq!(gateway.post_xml("", &build_dated(batch_id, uetr_number, 10, day_count)).status, 202);
-        assert_eq!(gateway.confirm_withdrawal(batch_id), 200);
-        let mut copy = cluster.build_batch(batch_id, &[(uetr_number, 1000)]);
-        copy.transfers[0].reference = Some(format!("E&{uetr_number}"));
+fn withdrawal_stops_a_librarys_copy_with_the_stated_date_or_the_value_date() {
+    let mut cluster = Cluster::start_at_noon();
+    let (gateway, stated_date) = (cluster.start_gateway(0), get_date());
+    let day_counts = [6, 7, 30];
+    for day_count in day_counts {
+        let batch_id = format!("due-{day_count}");
+        assert_eq!(
+            gateway.post_xml("", &build_dated(&batch_id, day_count as u64, 10, day_count)).status,
+            202
+        );
+        assert_eq!(gateway.confirm_withdrawal(&batch_id), 200);
+    }
+    drop(gateway);
+    let submit_copy = |cluster: &Cluster, day_count: i16, date_offset: u16| {
+        let copy = cluster.build_batch(&format!("due-{day_count}"), &[(day_count as u64, 1000)]);
+        let date = Date(stated_date.0 + date_offset);
+        let mut copy = Batch { date, expires_at_ms: date.get_window_ms().end - 1, ..copy };
+        copy.transfers[0].reference = Some(format!("E&{day_count}"));
         cluster.find_refusal_code(copy)
-    });
-    assert_eq!(codes, [Some(ErrorCode::Cancelled), None], "the known issue is fixed if both are cancelled");
+    };
+    assert_eq!(
+        day_counts.map(|day_count| submit_copy(&cluster, day_count, 0)),
+        [Some(ErrorCode::Cancelled); 3]
+    );
+    cluster.advance_clock(15 * DAY_S);
+    assert_eq!(submit_copy(&cluster, 30, 15), None, "an equal payment between the two dates is another one");
+    cluster.advance_clock(15 * DAY_S);
+    assert_eq!(submit_copy(&cluster, 30, 30), Some(ErrorCode::Cancelled));
 }
 
 #[apply(register_test!)]

@@ -3,7 +3,6 @@
 mod checkpoints;
 mod commit_counter;
 mod opening;
-mod pipeline;
 mod syncer;
 #[cfg(test)]
 mod tests;
@@ -19,7 +18,7 @@ use anyhow::{Context, Result};
 use meridel_types::{Error, ErrorCode};
 use tokio::sync::{oneshot, watch};
 
-pub(super) use self::{commit_counter::CommitCounter, opening::DAMAGE_SETTINGS, pipeline::OperationPipeline};
+pub(super) use self::{commit_counter::CommitCounter, opening::DAMAGE_SETTINGS};
 use self::{
     opening::{ConversionRefusal, open_files},
     worker::Worker,
