@@ -317,8 +317,8 @@ fn precompute_tables(members: &[MemberRecord]) {
     let keys: Vec<_> = members.iter().copied().flat_map(list_keys).collect();
     let payment_keys = Vec::from_iter(members.iter().map(|record| record.member.payment_key.key));
     let build = move || {
-        keys.iter().for_each(|key| key.precompute_table(TableSize::Small));
-        payment_keys.iter().for_each(|key| key.precompute_table(TableSize::Large));
+        PublicKey::precompute_tables(&keys, TableSize::Small);
+        PublicKey::precompute_tables(&payment_keys, TableSize::Large);
     };
     if let Err(error) = std::thread::Builder::new().name("key-tables".into()).spawn(build) {
         warn!(%error, "cannot start a thread; key tables are built on first use");

@@ -20,10 +20,11 @@ fn measure(name: &str, item_count: usize, round_count: usize, mut operation: imp
 }
 
 /// With 1,000 keys, nearly every table entry is a cache miss.
-fn measure_ed25519(key_count: usize) {
+fn measure_ed25519(key_count: usize, table_size: TableSize) {
     let secret_keys: Vec<_> = (0..key_count).map(|_| SecretKey::generate()).collect();
     let keys: Vec<_> =
         secret_keys.iter().map(|key| PreparedKey::new(&key.get_public_key()).unwrap()).collect();
+    PublicKey::precompute_tables(&Vec::from_iter(keys.iter().map(PreparedKey::get_public_key)), table_size);
     let digests: Vec<_> = (0..32_768).map(|_| Hash(rand::random())).collect();
     let signatures: Vec<_> =
         std::iter::zip(secret_keys.iter().cycle(), &digests).map(|(key, digest)| key.sign(digest)).collect();
@@ -37,7 +38,7 @@ fn measure_ed25519(key_count: usize) {
     assert!(find_invalid_signatures(&checks).is_empty());
     for size in [1, 10, 24, 256, 2048] {
         measure(
-            &format!("Ed25519, {key_count} keys, batch of {size}, each"),
+            &format!("Ed25519, {key_count} keys, {table_size:?} tables, batch of {size}, each"),
             size,
             checks.len() / size,
             |round| {
@@ -112,8 +113,9 @@ fn measure_encodings() {
 
 fn main() {
     measure_encodings();
-    measure_ed25519(31);
-    measure_ed25519(1000);
+    measure_ed25519(31, TableSize::Small);
+    measure_ed25519(31, TableSize::Large);
+    measure_ed25519(1000, TableSize::Small);
     for voter_count in [31, 151, 300, 500, 1000] {
         measure_certificates(SignatureScheme::Ed25519, voter_count);
         measure_certificates(SignatureScheme::Bls12381, voter_count);

@@ -66,9 +66,9 @@ impl PublicKey {
         ed25519::Verifier::decode(&self.0).is_some_and(|key| key.verify_without_table(digest, &signature.0))
     }
 
-    /// Gives every [`PreparedKey`] of this key its full speed at once. It takes about a millisecond.
-    pub fn precompute_table(&self, size: TableSize) {
-        ed25519::precompute_table(&self.0, size);
+    /// Gives every [`PreparedKey`] of `keys` its full speed at once. Each takes one to five milliseconds.
+    pub fn precompute_tables(keys: &[Self], size: TableSize) {
+        ed25519::precompute_tables(&Vec::from_iter(keys.iter().map(|key| key.0)), size);
     }
 
     /// Refuses keys for which anyone can sign, and second encodings of one key.

@@ -78,7 +78,7 @@ pub mod ed25519 {
         }
     }
 
-    pub fn precompute_table(_key: &[u8; 32], _size: crate::TableSize) {}
+    pub fn precompute_tables(_keys: &[[u8; 32]], _size: crate::TableSize) {}
 
     pub fn find_invalid(checks: &[SignatureCheck<'_>]) -> Vec<usize> {
         let is_valid =

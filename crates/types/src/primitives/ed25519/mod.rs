@@ -75,10 +75,10 @@ enum TableResult {
 }
 
 #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
-pub fn precompute_table(key: &[u8; 32], size: crate::TableSize) {
+pub fn precompute_tables(keys: &[[u8; 32]], size: crate::TableSize) {
     #[cfg(target_arch = "x86_64")]
     if let Some(cache) = &*accelerated::TABLE_CACHE {
-        cache.precompute_table(*key, size);
+        cache.precompute_tables(keys, size);
     }
 }
 

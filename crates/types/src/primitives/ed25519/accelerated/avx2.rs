@@ -1,5 +1,6 @@
-//! Arithmetic modulo p = 2^255 - 19 on four elements at once, with AVX2.
+//! Arithmetic modulo p = 2^255 - 19 on four elements at once, with AVX2 and FMA.
 //!
+//! Two fused multiply-adds give the exact product of two limbs of 43 bits, where an integer instruction takes 32.
 //! It handles only public values, never a secret key.
 
 use std::arch::x86_64::*;
@@ -8,77 +9,89 @@ use super::sums::{Words, define_sums};
 
 pub const LANE_COUNT: usize = 4;
 
-define_sums!("avx2");
+define_sums!("avx2,fma");
 
-/// Four field elements, each in ten limbs of alternately 26 and 25 bits.
+/// Four field elements, each the sum of six limbs. Limb i is a signed multiple of 2^`get_offset(i)`, and its range is
+/// 2^`get_offset(i + 1)`.
 ///
-/// After `load` and `multiply`, a limb exceeds its width by less than 2^18. `add` and `subtract` need
-/// such operands and do not carry. Their limbs are below 3.01 times the width's range, which only
-/// `multiply` and `blend` accept.
+/// After `load` and `multiply`, a limb's magnitude exceeds half its range by at most 2^10 of its units. `add` and
+/// `subtract` need such operands, and do not carry. Only `multiply`, `blend` and `reduce` accept their results and
+/// those of `load_factor`, which reach 1.001 times the range.
 #[derive(Clone, Copy)]
-pub struct Field([__m256i; 10]);
+pub struct Field([__m256d; 6]);
 
-/// Builds ten limbs from an expression of the limb index, which is a constant.
+/// Builds six limbs from an expression of the limb index, which is a constant.
 macro_rules! map_limbs {
-    (|$index:ident| $limb:expr) => { map_limbs!($index, $limb, 0 1 2 3 4 5 6 7 8 9) };
+    (|$index:ident| $limb:expr) => { map_limbs!($index, $limb, 0 1 2 3 4 5) };
     ($index:ident, $limb:expr, $($value:literal)*) => { [$({ const $index: usize = $value; $limb }),*] };
 }
 
-const fn get_width(index: usize) -> usize {
-    26 - index % 2
+/// The offsets of two limbs add up to at least that of their product's column.
+const fn get_offset(index: usize) -> usize {
+    (85 * index).div_ceil(2)
 }
 
-const fn get_offset(index: usize) -> usize {
-    (51 * index).div_ceil(2)
+const fn get_width(index: usize) -> usize {
+    get_offset(index + 1) - get_offset(index)
 }
+
+const fn get_power_of_two(exponent: usize) -> f64 {
+    f64::from_bits((1023 + exponent as u64) << 52)
+}
+
+/// Returns the number whose last bit is the unit of limb `index`. Adding it rounds a value of less than 2^51 units.
+const fn get_rounding_bias(index: usize) -> f64 {
+    1.5 * get_power_of_two(52 + get_offset(index))
+}
+
+/// Moves a multiple of 2^255 to the lowest limbs.
+const FOLD_FACTOR: f64 = 19.0 / get_power_of_two(255);
 
 #[inline]
-#[target_feature(enable = "avx2")]
+#[target_feature(enable = "avx2,fma")]
 fn mask_limb(limb: __m256i, index: usize) -> __m256i {
     _mm256_and_si256(limb, _mm256_set1_epi64x((1 << get_width(index)) - 1))
 }
 
 #[inline]
-#[target_feature(enable = "avx2")]
+#[target_feature(enable = "avx2,fma")]
 fn shift_right(limb: __m256i, bit_count: usize) -> __m256i {
     _mm256_srl_epi64(limb, _mm_cvtsi64_si128(bit_count as i64))
 }
 
 #[inline]
-#[target_feature(enable = "avx2")]
+#[target_feature(enable = "avx2,fma")]
 fn shift_left(limb: __m256i, bit_count: usize) -> __m256i {
     _mm256_sll_epi64(limb, _mm_cvtsi64_si128(bit_count as i64))
 }
 
+/// Returns `limb` plus `carry`, which comes from the limb below `index`.
 #[inline]
-#[target_feature(enable = "avx2")]
-fn multiply_by_19(limb: __m256i) -> __m256i {
-    _mm256_add_epi64(_mm256_add_epi64(limb, shift_left(limb, 1)), shift_left(limb, 4))
-}
-
-/// Moves the excess of one limb to the next.
-#[inline]
-#[target_feature(enable = "avx2")]
-fn carry_limb(limbs: &mut [__m256i; 10], index: usize) {
-    let (carry, next) = (shift_right(limbs[index], get_width(index)), (index + 1) % 10);
-    limbs[next] = _mm256_add_epi64(limbs[next], if next == 0 { multiply_by_19(carry) } else { carry });
-    limbs[index] = mask_limb(limbs[index], index);
+#[target_feature(enable = "avx2,fma")]
+fn add_carry(limb: __m256d, carry: __m256d, index: usize) -> __m256d {
+    // The multiplier's ports have less work than the adder's.
+    _mm256_fmadd_pd(carry, _mm256_set1_pd(if index == 0 { FOLD_FACTOR } else { 1.0 }), limb)
 }
 
 impl Field {
+    /// Returns limbs from 0 to their range.
     #[inline]
-    #[target_feature(enable = "avx2")]
-    pub fn load(lanes: [&Words; LANE_COUNT]) -> Self {
+    #[target_feature(enable = "avx2,fma")]
+    pub fn load_factor(lanes: [&Words; LANE_COUNT]) -> Self {
         // Transposes four rows of four words.
-        let get_row = |lane: usize| -> __m256i { bytemuck::cast(*lanes[lane]) };
-        let (first, second, third, fourth) = (get_row(0), get_row(1), get_row(2), get_row(3));
-        let even = [_mm256_unpacklo_epi64(first, second), _mm256_unpacklo_epi64(third, fourth)];
-        let odd = [_mm256_unpackhi_epi64(first, second), _mm256_unpackhi_epi64(third, fourth)];
+        let join = |lane: usize, word: usize| -> __m256i {
+            let (low, high) = (lanes[lane], lanes[lane + 2]);
+            _mm256_set_m128i(
+                bytemuck::cast([high[word], high[word + 1]]),
+                bytemuck::cast([low[word], low[word + 1]]),
+            )
+        };
+        let (first, second, third, fourth) = (join(0, 0), join(1, 0), join(0, 2), join(1, 2));
         let words = [
-            _mm256_permute2x128_si256::<0x20>(even[0], even[1]),
-            _mm256_permute2x128_si256::<0x20>(odd[0], odd[1]),
-            _mm256_permute2x128_si256::<0x31>(even[0], even[1]),
-            _mm256_permute2x128_si256::<0x31>(odd[0], odd[1]),
+            _mm256_unpacklo_epi64(first, second),
+            _mm256_unpackhi_epi64(first, second),
+            _mm256_unpacklo_epi64(third, fourth),
+            _mm256_unpackhi_epi64(third, fourth),
         ];
         Self(map_limbs!(|INDEX| {
             let (word, bit) = (get_offset(INDEX) / 64, get_offset(INDEX) % 64);
@@ -86,20 +99,50 @@ impl Field {
             if bit + get_width(INDEX) > 64 {
                 limb = _mm256_or_si256(limb, shift_left(words[(word + 1) % 4], 64 - bit));
             }
-            mask_limb(limb, INDEX)
+            let bias = _mm256_set1_pd(get_rounding_bias(INDEX));
+            _mm256_sub_pd(_mm256_or_pd(_mm256_castsi256_pd(mask_limb(limb, INDEX)), bias), bias)
         }))
     }
 
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    pub fn load(lanes: [&Words; LANE_COUNT]) -> Self {
+        Self::load_factor(lanes).reduce()
+    }
+
+    /// Accepts limbs below 2^51 of their units.
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    pub fn reduce(&self) -> Self {
+        let carries = map_limbs!(|INDEX| {
+            let bias = _mm256_set1_pd(get_rounding_bias(INDEX + 1));
+            _mm256_sub_pd(_mm256_add_pd(self.0[INDEX], bias), bias)
+        });
+        Self(map_limbs!(|INDEX| add_carry(
+            _mm256_sub_pd(self.0[INDEX], carries[INDEX]),
+            carries[(INDEX + 5) % 6],
+            INDEX
+        )))
+    }
+
     /// Returns each element's representative below p.
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,fma")]
     pub fn store(&self) -> [Words; LANE_COUNT] {
+        // Adds p, so that every limb is a positive integer.
+        let limbs = map_limbs!(|INDEX| {
+            let bias = get_rounding_bias(INDEX);
+            let prime_limb = (1 << get_width(INDEX)) - if INDEX == 0 { 19 } else { 1 };
+            let biased = _mm256_castpd_si256(_mm256_add_pd(self.0[INDEX], _mm256_set1_pd(bias)));
+            _mm256_sub_epi64(biased, _mm256_set1_epi64x(bias.to_bits() as i64 - prime_limb))
+        });
         // The value is below 2p, so the carry out of value + 19 is 1 exactly if it is at least p.
         let mut quotient = _mm256_set1_epi64x(19);
-        for (index, limb) in self.0.iter().enumerate() {
+        for (index, limb) in limbs.iter().enumerate() {
             quotient = shift_right(_mm256_add_epi64(*limb, quotient), get_width(index));
         }
-        let (mut carry, mut words) = (multiply_by_19(quotient), [_mm256_setzero_si256(); 5]);
-        for (index, limb) in self.0.iter().enumerate() {
+        let mut carry = _mm256_mul_epu32(quotient, _mm256_set1_epi64x(19));
+        let mut words = [_mm256_setzero_si256(); 5];
+        for (index, limb) in limbs.iter().enumerate() {
             let (sum, word, bit) =
                 (_mm256_add_epi64(*limb, carry), get_offset(index) / 64, get_offset(index) % 64);
             carry = shift_right(sum, get_width(index));
@@ -111,70 +154,62 @@ impl Field {
     }
 
     #[inline]
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,fma")]
     pub fn add(&self, other: &Self) -> Self {
-        Self(map_limbs!(|INDEX| _mm256_add_epi64(self.0[INDEX], other.0[INDEX])))
+        Self(map_limbs!(|INDEX| _mm256_add_pd(self.0[INDEX], other.0[INDEX])))
     }
 
-    /// Adds 2p first, so that no limb goes below 0.
     #[inline]
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,fma")]
     pub fn subtract(&self, other: &Self) -> Self {
-        Self(map_limbs!(|INDEX| {
-            let offset = _mm256_set1_epi64x(2 * ((1 << get_width(INDEX)) - if INDEX == 0 { 19 } else { 1 }));
-            _mm256_sub_epi64(_mm256_add_epi64(self.0[INDEX], offset), other.0[INDEX])
-        }))
+        Self(map_limbs!(|INDEX| _mm256_sub_pd(self.0[INDEX], other.0[INDEX])))
     }
 
-    /// 19 * 3.01 * 2^26 is below 2^32, and a column is below 125 * 3.01^2 * 2^52, which is below 2^63.
+    /// Splits each column into a high part, which is a multiple of the next limb's unit, and the rest.
+    ///
+    /// A column is below 2^49.4 of those units, so `high` keeps its exponent. Its change in each step is thus exact,
+    /// and so is the rest of each product, which is at most half a unit. Column 5 is below 2^45.6 units before the fold.
     #[inline(never)]
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,fma")]
     pub fn multiply(&self, other: &Self) -> Self {
-        // Index 10 + i is limb i of `other`. Below that, limbs are folded by 2^255 = 19.
-        let factors = [
-            map_limbs!(|INDEX| _mm256_mul_epu32(other.0[INDEX], _mm256_set1_epi64x(19))),
-            map_limbs!(|INDEX| other.0[INDEX]),
-        ];
-        let mut columns = [_mm256_setzero_si256(); 10];
-        // The compiler must not unroll this loop, or it spills the columns.
-        for pair in 0..std::hint::black_box(5).min(5) {
-            let (even, odd) = (self.0[2 * pair], self.0[2 * pair + 1]);
-            let factors = &factors.as_flattened()[9 - 2 * pair..][..11];
-            // In an even column, an odd limb meets another, and both offsets were rounded up.
-            let odd = [_mm256_add_epi32(odd, odd), odd];
-            columns = map_limbs!(|COLUMN| _mm256_add_epi64(
-                _mm256_add_epi64(columns[COLUMN], _mm256_mul_epu32(even, factors[COLUMN + 1])),
-                _mm256_mul_epu32(odd[COLUMN % 2], factors[COLUMN])
-            ));
-        }
-        // Two interleaved chains.
-        let _ = map_limbs!(|STEP| carry_limb(&mut columns, STEP / 2 + STEP % 2 * 5));
-        carry_limb(&mut columns, 5);
-        carry_limb(&mut columns, 0);
-        Self(columns)
+        // Index 6 + i is limb i of `other`. Below that, limbs are folded.
+        let factors =
+            [map_limbs!(|INDEX| _mm256_mul_pd(other.0[INDEX], _mm256_set1_pd(FOLD_FACTOR))), other.0];
+        let columns = map_limbs!(|COLUMN| {
+            let bias = _mm256_set1_pd(get_rounding_bias(COLUMN + 1));
+            let mut high = bias;
+            let rests = map_limbs!(|INDEX| {
+                let (left, right) = (self.0[INDEX], factors.as_flattened()[6 + COLUMN - INDEX]);
+                let previous = high;
+                high = _mm256_fmadd_pd(left, right, previous);
+                _mm256_fmadd_pd(left, right, _mm256_sub_pd(previous, high))
+            });
+            let add_three = |rests: &[__m256d]| _mm256_add_pd(_mm256_add_pd(rests[0], rests[1]), rests[2]);
+            (_mm256_add_pd(add_three(&rests[..3]), add_three(&rests[3..])), _mm256_sub_pd(high, bias))
+        });
+        Self(map_limbs!(|INDEX| add_carry(columns[INDEX].0, columns[(INDEX + 5) % 6].1, INDEX))).reduce()
     }
 
     /// Takes the lanes that `mask` selects from `other`.
     #[inline]
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,fma")]
     pub fn blend(&self, mask: u8, other: &Self) -> Self {
-        let bits = _mm256_setr_epi64x(1, 2, 4, 8);
-        let mask = _mm256_cmpeq_epi64(_mm256_and_si256(_mm256_set1_epi64x(mask.into()), bits), bits);
-        Self(map_limbs!(|INDEX| _mm256_blendv_epi8(self.0[INDEX], other.0[INDEX], mask)))
+        let signs = _mm256_sllv_epi64(_mm256_set1_epi64x(mask.into()), _mm256_setr_epi64x(63, 62, 61, 60));
+        Self(map_limbs!(|INDEX| _mm256_blendv_pd(self.0[INDEX], other.0[INDEX], _mm256_castsi256_pd(signs))))
     }
 
     /// Returns every second of the 8 lanes of `self` and `other`, from `first_lane`.
     #[inline]
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,fma")]
     pub fn deinterleave(&self, other: &Self, first_lane: i64) -> Self {
         Self(map_limbs!(|INDEX| {
             let (left, right) = (self.0[INDEX], other.0[INDEX]);
             let pairs = if first_lane == 0 {
-                _mm256_unpacklo_epi64(left, right)
+                _mm256_unpacklo_pd(left, right)
             } else {
-                _mm256_unpackhi_epi64(left, right)
+                _mm256_unpackhi_pd(left, right)
             };
-            _mm256_permute4x64_epi64::<0b11_01_10_00>(pairs)
+            _mm256_permute4x64_pd::<0b11_01_10_00>(pairs)
         }))
     }
 }

@@ -18,7 +18,7 @@ impl Backend {
     /// Returns the backends that this processor has, the fastest first.
     pub fn detect_all() -> impl Iterator<Item = Self> {
         let has_ifma = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma");
-        let has_avx2 = is_x86_feature_detected!("avx2");
+        let has_avx2 = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma");
         [has_ifma.then_some(Features::Ifma), has_avx2.then_some(Features::Avx2)]
             .into_iter()
             .flatten()

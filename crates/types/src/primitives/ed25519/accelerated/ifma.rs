@@ -63,6 +63,18 @@ impl Field {
         ])
     }
 
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn load_factor(lanes: [&Words; LANE_COUNT]) -> Self {
+        Self::load(lanes)
+    }
+
+    /// Every operation has carried already.
+    #[inline]
+    pub fn reduce(&self) -> Self {
+        *self
+    }
+
     /// Returns each element's representative below p.
     #[target_feature(enable = "avx512ifma")]
     pub fn store(&self) -> [Words; LANE_COUNT] {

@@ -18,9 +18,8 @@ pub const SQRT_MINUS_ONE: Words =
 pub const TWO_D: Words = [0xebd69b9426b2f159, 0x00e0149a8283b156, 0x198e80f2eef3d130, 0x2406d9dc56dffce7];
 
 /// An affine point as (y + x) / 2, (y - x) / 2 and dxy, with which an addition need not double Z.
-/// The alignment keeps it within two cache lines.
-#[repr(align(32))]
-pub struct Entry(pub [Words; 3]);
+/// At a multiple of 32 bytes, it lies within two cache lines.
+pub type Entry = [Words; 3];
 
 /// Defines the point arithmetic on the calling module's `Field` and `LANE_COUNT`. It is a macro
 /// because a generic function cannot take its target features as a parameter.
@@ -90,9 +89,22 @@ macro_rules! define_sums {
                 let product = x.multiply(&y).multiply(&broadcast(&TWO_D));
                 let columns = [y.add(&x), y.subtract(&x), product]
                     .map(|column| column.multiply(&broadcast(&HALF)).store());
-                entries.extend((0..plain.len()).map(|lane| Entry(columns.map(|column| column[lane]))));
+                entries.extend((0..plain.len()).map(|lane| columns.map(|column| column[lane])));
             }
             entries
+        }
+
+        /// Returns the coordinates of `terms` by lane, and the mask of the negative ones. Negation swaps y + x with y - x.
+        #[inline]
+        fn list_columns<'a>(terms: &[Term<'a>; LANE_COUNT]) -> ([[&'a Words; LANE_COUNT]; 3], u8) {
+            let (mut columns, mut negative_mask) = ([[&ZERO; LANE_COUNT]; 3], 0);
+            for (lane, &(entry, is_negative)) in terms.iter().enumerate() {
+                columns[0][lane] = &entry[usize::from(is_negative)];
+                columns[1][lane] = &entry[usize::from(!is_negative)];
+                columns[2][lane] = &entry[2];
+                negative_mask |= u8::from(is_negative) << lane;
+            }
+            (columns, negative_mask)
         }
 
         /// One point for each lane, in extended coordinates.
@@ -116,20 +128,23 @@ macro_rules! define_sums {
                 self.t = e.multiply(&h);
             }
 
-            /// Adds one term to each lane. Negation swaps y + x with y - x, and F with G.
+            #[inline]
+            #[target_feature(enable = $features)]
+            fn from_terms(terms: &[Term<'_>; LANE_COUNT]) -> Self {
+                let (columns, _) = list_columns(terms);
+                let (a, b) = (Field::load(columns[1]), Field::load(columns[0]));
+                let (x, y) = (b.subtract(&a).reduce(), b.add(&a).reduce());
+                Self { x, y, z: broadcast(&ONE), t: x.multiply(&y) }
+            }
+
+            /// Adds one term to each lane. Negation swaps F with G.
             #[inline]
             #[target_feature(enable = $features)]
             fn add_terms(&mut self, terms: &[Term<'_>; LANE_COUNT]) {
-                let (mut columns, mut negative_mask) = ([[&ZERO; LANE_COUNT]; 3], 0);
-                for (lane, &(Entry(entry), is_negative)) in terms.iter().enumerate() {
-                    columns[0][lane] = &entry[usize::from(is_negative)];
-                    columns[1][lane] = &entry[usize::from(!is_negative)];
-                    columns[2][lane] = &entry[2];
-                    negative_mask |= u8::from(is_negative) << lane;
-                }
-                let a = self.y.subtract(&self.x).multiply(&Field::load(columns[1]));
-                let b = self.y.add(&self.x).multiply(&Field::load(columns[0]));
-                let c = self.t.multiply(&Field::load(columns[2]));
+                let (columns, negative_mask) = list_columns(terms);
+                let a = self.y.subtract(&self.x).multiply(&Field::load_factor(columns[1]));
+                let b = self.y.add(&self.x).multiply(&Field::load_factor(columns[0]));
+                let c = self.t.multiply(&Field::load_factor(columns[2]));
                 let (f, g) = (self.z.subtract(&c), self.z.add(&c));
                 self.complete_addition(&a, &b, &f.blend(negative_mask, &g), &g.blend(negative_mask, &f));
             }
@@ -166,7 +181,7 @@ macro_rules! define_sums {
         #[inline]
         #[target_feature(enable = $features)]
         fn prefetch(terms: &[Term<'_>]) {
-            for (Entry(entry), _) in terms {
+            for (entry, _) in terms {
                 _mm_prefetch::<_MM_HINT_T0>(entry[0].as_ptr().cast());
                 _mm_prefetch::<_MM_HINT_T0>(entry[2].as_ptr().cast());
             }
@@ -175,10 +190,11 @@ macro_rules! define_sums {
         /// Returns a partial sum of `terms` in each lane, and meanwhile prefetches `next_terms`.
         #[target_feature(enable = $features)]
         fn sum_by_lane(terms: &[Term<'_>], next_terms: &[Term<'_>]) -> Points {
-            let mut sums =
-                Points { x: broadcast(&ZERO), y: broadcast(&ONE), z: broadcast(&ONE), t: broadcast(&ZERO) };
+            let (first_terms, other_terms) = terms.as_chunks().0.split_first().expect("a sum has terms");
             let mut next_chunks = next_terms.chunks(LANE_COUNT);
-            for terms in terms.as_chunks().0 {
+            prefetch(next_chunks.next().unwrap_or_default());
+            let mut sums = Points::from_terms(first_terms);
+            for terms in other_terms {
                 prefetch(next_chunks.next().unwrap_or_default());
                 sums.add_terms(terms);
             }

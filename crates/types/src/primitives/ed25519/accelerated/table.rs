@@ -4,21 +4,27 @@
 //! needs no doubling. If that sum encodes to R, the signature is valid by ZIP-215.
 //! See journal/ed25519-tables.md.
 
+use std::{ops::Range, sync::Arc};
+
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT, traits::Identity};
 use sha2::{Digest, Sha512};
 
-use super::{backend::Backend, sums::Entry};
+use super::{backend::Backend, region::Region, sums::Entry};
 use crate::{SignatureCheck, TableSize};
 
 /// A table entry, and whether it is subtracted.
 pub type Term<'a> = (&'a Entry, bool);
 
-/// The identity, and then for each digit index i the points [d * 2^(i * `digit_bits`)]P, d = 1 to 2^(`digit_bits` - 1).
+/// For each digit index i, the points [d * 2^(i * digit bits)]P, d = 0 to 2^(digit bits - 1).
+#[derive(Clone)]
 pub struct Table {
     size: TableSize,
-    digit_bits: usize,
-    entries: Vec<Entry>,
+    region: Arc<Region>,
+    range: Range<usize>,
 }
+
+/// The order of B, as its low and high 128 bits.
+const GROUP_ORDER: (u128, u128) = (0x14def9dea2f79cd65812631a5cf5d3ed, 1 << 124);
 
 /// Returns the bits of a digit for B and for a key. All keys share the table of B, so it can have wider
 /// digits. The rows of both tables add up to a multiple of every backend's lane count.
@@ -39,54 +45,81 @@ pub const fn count_terms(size: TableSize) -> usize {
     count_rows(base_bits) + count_rows(key_bits)
 }
 
+const fn count_row_entries(digit_bits: usize) -> usize {
+    1 + (1 << (digit_bits - 1))
+}
+
+fn list_multiples(point: EdwardsPoint, digit_bits: usize) -> Vec<EdwardsPoint> {
+    let mut points = Vec::with_capacity(count_rows(digit_bits) * count_row_entries(digit_bits));
+    let mut row_base = point;
+    for _ in 0..count_rows(digit_bits) {
+        let mut multiple = EdwardsPoint::identity();
+        points.push(multiple);
+        for _ in 1..count_row_entries(digit_bits) {
+            multiple += row_base;
+            points.push(multiple);
+        }
+        row_base = multiple + multiple;
+    }
+    points
+}
+
 impl Table {
     pub fn build_for_base(backend: &Backend, size: TableSize) -> Self {
-        Self::build(backend, ED25519_BASEPOINT_POINT, size, get_digit_bits(size).0)
+        Self::build_all(backend, &[ED25519_BASEPOINT_POINT], size, get_digit_bits(size).0).remove(0)
     }
 
-    pub fn build_for_key(backend: &Backend, key: EdwardsPoint, size: TableSize) -> Self {
-        Self::build(backend, -key, size, get_digit_bits(size).1)
+    /// The tables share one region.
+    pub fn build_for_keys(backend: &Backend, keys: &[EdwardsPoint], size: TableSize) -> Vec<Self> {
+        Self::build_all(backend, &Vec::from_iter(keys.iter().map(|key| -key)), size, get_digit_bits(size).1)
     }
 
-    fn build(backend: &Backend, point: EdwardsPoint, size: TableSize, digit_bits: usize) -> Self {
-        let (row_count, row_length) = (count_rows(digit_bits), 1 << (digit_bits - 1));
-        let mut points = Vec::with_capacity(1 + row_count * row_length);
-        points.push(EdwardsPoint::identity());
-        let mut row_base = point;
-        for _ in 0..row_count {
-            let mut multiple = row_base;
-            points.push(multiple);
-            for _ in 1..row_length {
-                multiple += row_base;
-                points.push(multiple);
-            }
-            row_base = multiple + multiple;
+    fn build_all(
+        backend: &Backend,
+        points: &[EdwardsPoint],
+        size: TableSize,
+        digit_bits: usize,
+    ) -> Vec<Self> {
+        let length = count_rows(digit_bits) * count_row_entries(digit_bits);
+        let mut region = Region::allocate(points.len() * length);
+        for (point, entries) in std::iter::zip(points, region.get_entries_mut().chunks_mut(length)) {
+            entries.copy_from_slice(&backend.convert_points(&list_multiples(*point, digit_bits)));
         }
-        Self { size, digit_bits, entries: backend.convert_points(&points) }
+        let region = Arc::new(region);
+        let build_table =
+            |index| Self { size, region: Arc::clone(&region), range: index * length..(index + 1) * length };
+        (0..points.len()).map(build_table).collect()
     }
 
     pub fn get_size(&self) -> TableSize {
         self.size
     }
 
-    pub fn get_byte_count(&self) -> usize {
-        size_of_val(&self.entries[..])
+    pub fn get_region(&self) -> &Arc<Region> {
+        &self.region
     }
 
     /// Appends one term for each signed digit.
-    fn select_terms<'a>(&'a self, scalar: &Scalar, terms: &mut Vec<Term<'a>>) {
-        let (bits, row_length) = (self.digit_bits, 1 << (self.digit_bits - 1));
+    #[inline(always)]
+    fn select_terms<'a>(&'a self, scalar: &[u8; 32], bits: usize, terms: &mut Vec<Term<'a>>) {
+        let (entries, radix) = (&self.region.get_entries()[self.range.clone()], 1usize << bits);
         let (mut bytes, mut carry) = ([0; 35], 0);
-        bytes[..32].copy_from_slice(scalar.as_bytes());
-        terms.extend((0..count_rows(bits)).map(|row| {
-            let window = u32::from_le_bytes(*bytes[row * bits / 8..].first_chunk().expect("bytes is padded"));
-            let digit = ((window >> (row * bits % 8)) as usize & (2 * row_length - 1)) + carry;
-            let is_negative = digit > row_length;
-            let magnitude = digit.min(2 * row_length - digit);
+        bytes[..32].copy_from_slice(scalar);
+        let rows = entries.chunks_exact(count_row_entries(bits)).take(count_rows(bits));
+        terms.extend(rows.enumerate().map(|(index, row)| {
+            let window =
+                u32::from_le_bytes(*bytes[index * bits / 8..].first_chunk().expect("bytes is padded"));
+            let digit = ((window >> (index * bits % 8)) as usize & (radix - 1)) + carry;
+            let is_negative = digit > radix / 2;
             carry = usize::from(is_negative);
-            (&self.entries[usize::from(magnitude != 0) * (row * row_length + magnitude)], is_negative)
+            (&row[digit.min(radix - digit)], is_negative)
         }));
     }
+}
+
+pub fn is_canonical(scalar: &[u8; 32]) -> bool {
+    let [low, high] = bytemuck::cast::<_, [[u8; 16]; 2]>(*scalar).map(u128::from_le_bytes);
+    (high, low) < (GROUP_ORDER.1, GROUP_ORDER.0)
 }
 
 /// Appends the terms of [S]B - [k]A. Returns false, and appends none, if S is not below the group order.
@@ -96,12 +129,22 @@ pub fn select_terms<'a>(
     check: &SignatureCheck<'_>,
     terms: &mut Vec<Term<'a>>,
 ) -> bool {
-    let (commitment, response) = check.signature.0.split_at(32);
-    let response = Scalar::from_canonical_bytes(response.try_into().expect("a signature has 64 bytes"));
-    let Some(response) = response.into_option() else { return false };
-    let hasher = Sha512::new().chain_update(commitment).chain_update(check.key.0.get_bytes());
-    let challenge = Scalar::from_bytes_mod_order_wide(&hasher.chain_update(check.digest.0).finalize().into());
-    base_table.select_terms(&response, terms);
-    key_table.select_terms(&challenge, terms);
+    let [commitment, response]: &[[u8; 32]; 2] = bytemuck::cast_ref(&check.signature.0);
+    if !is_canonical(response) {
+        return false;
+    }
+    let message = [*commitment, check.key.0.get_bytes(), check.digest.0];
+    let challenge = Scalar::from_bytes_mod_order_wide(&Sha512::digest(message.as_flattened()).into());
+    // Each size gets its own code, with constant shifts.
+    macro_rules! select_with {
+        ($size:expr) => {{
+            base_table.select_terms(response, get_digit_bits($size).0, terms);
+            key_table.select_terms(challenge.as_bytes(), get_digit_bits($size).1, terms);
+        }};
+    }
+    match key_table.size {
+        TableSize::Small => select_with!(TableSize::Small),
+        TableSize::Large => select_with!(TableSize::Large),
+    }
     true
 }

@@ -43,7 +43,7 @@ fn compare_with_library(backend: Backend, large_step: usize) {
         })
         .collect();
     for (_, key) in keys.iter().skip(large_step - 1).step_by(large_step) {
-        cache.precompute_table(key.0.get_bytes(), TableSize::Large);
+        cache.precompute_tables(&[key.0.get_bytes()], TableSize::Large);
     }
     let mut table_valid_count = 0;
     for count in (0..150).chain([1000]) {
@@ -83,7 +83,9 @@ fn compare_with_library(backend: Backend, large_step: usize) {
 #[test]
 fn tables_are_built_after_repeated_use_and_within_the_memory_limit() {
     let Some(backend) = Backend::detect_all().next() else { return };
-    let table_bytes = Table::build_for_key(&backend, EIGHT_TORSION[0], TableSize::Small).get_byte_count();
+    let table_bytes = Table::build_for_keys(&backend, &EIGHT_TORSION[..1], TableSize::Small)[0]
+        .get_region()
+        .get_byte_count();
     let cache = TableCache::new(backend, 3 * table_bytes);
     let secret_keys: Vec<_> = (0..5).map(|seed| SecretKey::from_seed([seed; 32])).collect();
     let keys: Vec<_> =
@@ -111,20 +113,31 @@ fn draw_words(rng: &mut StdRng) -> [u64; 4] {
     words
 }
 
+/// Draws a value whose limbs of 42.5 bits are near half their range, with one sign, or near their whole range.
+fn draw_signed_limbs(rng: &mut StdRng) -> [u64; 4] {
+    let (kind, mut value) = (rng.random_range(0..3), BigUint::ZERO);
+    for index in (0..6u32).rev() {
+        let (width, small) = (43 - index % 2, rng.random_range(1..1000u64));
+        let limb = [(1 << (width - 1)) - small, (1 << (width - 1)) + small, (1 << width) - small][kind];
+        value = (value << width) + limb;
+    }
+    value.to_u64_digits().try_into().unwrap()
+}
+
 /// Chains products of sums and differences, which have the largest limbs that `multiply` accepts.
 macro_rules! define_field_test {
-    ($name:ident, $backend:ident, $features:tt) => {
+    ($name:ident, $backend:ident, $draw_words:ident, $($features:tt),+) => {
         #[test]
         #[allow(unsafe_code)]
         fn $name() {
-            #[target_feature(enable = $features)]
+            #[target_feature($(enable = $features),+)]
             fn compare_with_big_integers() {
                 use $backend::{Field, LANE_COUNT};
                 let prime = (BigUint::from(1u8) << 255u32) - 19u8;
                 let convert = |words: [u64; 4]| BigUint::from_bytes_le(bytemuck::bytes_of(&words));
                 let mut rng = StdRng::seed_from_u64(2);
                 let mut draw = || {
-                    let lanes: [_; LANE_COUNT] = std::array::from_fn(|_| draw_words(&mut rng));
+                    let lanes: [_; LANE_COUNT] = std::array::from_fn(|_| $draw_words(&mut rng));
                     (Field::load(lanes.each_ref()), lanes.map(|words| convert(words) % &prime))
                 };
                 type Pair = (Field, [BigUint; LANE_COUNT]);
@@ -153,19 +166,65 @@ macro_rules! define_field_test {
                         assert_eq!(value.0.invert().store().map(convert), inverses);
                     }
                 }
+                for _ in 0..8192 {
+                    let mut draw_lanes = || std::array::from_fn::<_, LANE_COUNT, _>(|_| $draw_words(&mut rng));
+                    let (first, second, factor) = (draw_lanes(), draw_lanes(), draw_lanes());
+                    let sum = Field::load(first.each_ref()).add(&Field::load(second.each_ref()));
+                    let sums: [_; LANE_COUNT] =
+                        std::array::from_fn(|lane| (convert(first[lane]) + convert(second[lane])) % &prime);
+                    assert_eq!(sum.reduce().store().map(convert), sums);
+                    let product = sum.multiply(&Field::load_factor(factor.each_ref()));
+                    let expected = std::array::from_fn(|lane| &sums[lane] * convert(factor[lane]) % &prime);
+                    assert_eq!(product.store().map(convert), expected);
+                }
             }
-            if is_x86_feature_detected!($features) {
+            if $(is_x86_feature_detected!($features))&&+ {
                 // SAFETY: the processor has the function's target features.
                 unsafe { compare_with_big_integers() }
             } else {
-                eprintln!("skipped: the processor has no {}", $features);
+                eprintln!("skipped: the processor has no {:?}", [$($features),+]);
             }
         }
     };
 }
 
-define_field_test!(ifma_arithmetic_agrees_with_big_integers, ifma, "avx512ifma");
-define_field_test!(avx2_arithmetic_agrees_with_big_integers, avx2, "avx2");
+define_field_test!(ifma_arithmetic_agrees_with_big_integers, ifma, draw_words, "avx512ifma");
+define_field_test!(avx2_arithmetic_agrees_with_big_integers, avx2, draw_words, "avx2", "fma");
+define_field_test!(
+    avx2_arithmetic_is_exact_at_the_largest_signed_limbs,
+    avx2,
+    draw_signed_limbs,
+    "avx2",
+    "fma"
+);
+
+#[test]
+fn the_canonical_scalars_are_those_of_the_library() {
+    let order = BigUint::from_bytes_le((-Scalar::ONE).as_bytes()) + 1u8;
+    for bit in 0..253u32 {
+        let step = BigUint::from(1u8) << bit;
+        for value in [&order - &step, order.clone(), &order + &step, &step << 3u8] {
+            let mut bytes = value.to_bytes_le();
+            bytes.resize(32, 0);
+            let bytes = bytes.try_into().unwrap();
+            let expected = bool::from(Scalar::from_canonical_bytes(bytes).is_some());
+            assert_eq!(table::is_canonical(&bytes), expected, "{value}");
+        }
+    }
+}
+
+#[test]
+fn a_shared_region_is_evicted_whole_and_spares_the_tables_that_replaced_its_own() {
+    let Some(backend) = Backend::detect_all().next() else { return };
+    let keys = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]).get_public_key().0);
+    let mut cache = TableCache::new(backend, MAX_CACHE_BYTES);
+    cache.precompute_tables(&keys[..2], TableSize::Small);
+    cache.precompute_tables(&keys[..1], TableSize::Large);
+    cache.max_bytes = cache.key_tables.get_mut().unwrap().byte_count;
+    cache.precompute_tables(&keys[2..], TableSize::Small);
+    let sizes = keys.map(|key| cache.find_table(&key).map(|table| table.get_size()));
+    assert_eq!(sizes, [Some(TableSize::Large), None, Some(TableSize::Small)]);
+}
 
 #[test]
 fn one_call_builds_at_most_one_table_for_each_chunk() {
@@ -179,7 +238,7 @@ fn one_call_builds_at_most_one_table_for_each_chunk() {
         digest: Hash::ZERO,
         signature: &signatures[index],
     });
-    cache.precompute_table(secret_keys[0].get_public_key().0, TableSize::Small);
+    cache.precompute_tables(&[secret_keys[0].get_public_key().0], TableSize::Small);
     let count_valid = |_| cache.check(&checks).iter().filter(|result| **result == TableResult::Valid).count();
     let valid_counts: Vec<_> = (0..=MISSES_PER_BUILD).map(count_valid).collect();
     assert_eq!((valid_counts[0], &valid_counts[MISSES_PER_BUILD as usize - 2..]), (1, &[1, 2, 3][..]));
