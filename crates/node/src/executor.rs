@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use meridel_ledger::{Task, Workers};
+use meridel_ledger::{SerialWorkers, Task, Workers};
 use meridel_replica::{ExecutionJob, ExecutionResult, StoreError, TableReader};
 use meridel_storage::DiskTableReader;
 use meridel_types::{BankId, BatchKey, BatchRecord, SignedBatch, Uetr};
@@ -19,6 +19,8 @@ use crate::pool::Pool;
 
 /// A smaller block executes in less time than two threads take to wake. See journal/execution-jobs.md.
 pub(crate) const MIN_JOB_BYTES: u64 = 32 << 10;
+/// Fewer chunks take under a millisecond, and helpers would spend most of their time on waking and on waiting for more.
+const MIN_PARALLEL_TASK_COUNT: usize = 16;
 
 /// Returns the threads that screen and hash beside the executor. Below 8 cores they would only displace verifiers.
 fn count_helpers(core_count: usize) -> usize {
@@ -41,6 +43,9 @@ impl ParallelTable {
 
 impl Workers for ParallelTable {
     fn run_tasks(&self, tasks: Vec<Task<'_>>) {
+        if tasks.len() < MIN_PARALLEL_TASK_COUNT {
+            return SerialWorkers.run_tasks(tasks);
+        }
         self.threads.install(|| tasks.into_par_iter().with_max_len(1).for_each(|task| task()));
     }
 }
@@ -78,21 +83,22 @@ impl TableReader for ParallelTable {
 
 /// The replica bounds its outstanding jobs, and thus both channels. The thread ends when this is dropped.
 pub(crate) struct Executor {
-    jobs: crossbeam_channel::Sender<Box<ExecutionJob>>,
+    jobs: mpsc::UnboundedSender<Box<ExecutionJob>>,
     results: mpsc::UnboundedReceiver<ExecutionResult>,
     table: DiskTableReader,
 }
 
 impl Executor {
     pub fn start(table: DiskTableReader, core_count: usize) -> io::Result<Self> {
-        let (jobs, job_receiver) = crossbeam_channel::unbounded::<Box<ExecutionJob>>();
+        let (jobs, mut job_receiver) = mpsc::unbounded_channel::<Box<ExecutionJob>>();
         let (result_sender, results) = mpsc::unbounded_channel();
         let (job_table, (start_sender, start_receiver)) = (table.clone(), std::sync::mpsc::channel());
         let run_jobs = move || {
             let table = ParallelTable::new(job_table, count_helpers(core_count));
             let table = table.map_err(|error| start_sender.send(error)).ok()?;
             drop(start_sender);
-            job_receiver.iter().try_for_each(|job| result_sender.send(job.run(&table)).ok())
+            std::iter::from_fn(|| job_receiver.blocking_recv())
+                .try_for_each(|job| result_sender.send(job.run(&table)).ok())
         };
         thread::Builder::new().name("executor".into()).spawn(run_jobs)?;
         start_receiver.recv().map_or(Ok(Self { jobs, results, table }), |error| Err(io::Error::other(error)))
