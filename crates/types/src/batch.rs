@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BankId, BatchKey, Cancellation, Currency, Date, Error, Hash, KeyHandle, PreparedKey, Priority, PublicKey,
     SecretKey, Signature, SignatureCheck, TableKey, TableKeyHasher, TradeTerms, TransactionDigest, Uetr,
-    decode, encode,
+    decode, encode, find_spelling_key,
     flags::{read_flags, write_flags},
 };
 
@@ -420,6 +420,7 @@ struct SignedBatchInner {
     content_hash: Hash,
     id_key: BatchKey,
     predecessor_key: Option<BatchKey>,
+    spelling_key: Option<BatchKey>,
     /// Computed while the transfers are in the processor's cache.
     is_within_limits: bool,
     signing_digest: OnceLock<Hash>,
@@ -438,6 +439,7 @@ impl SignedBatchInner {
         let compute_key = |batch_id: &String| BatchKey::from_batch_id(signed.batch.debtor, batch_id);
         let id_key = compute_key(&signed.batch.batch_id);
         let predecessor_key = signed.batch.predecessor.as_ref().map(compute_key);
+        let spelling_key = find_spelling_key(&signed.batch);
         let is_within_limits = signed.batch.validate().is_ok();
         Self {
             signed,
@@ -446,6 +448,7 @@ impl SignedBatchInner {
             content_hash,
             id_key,
             predecessor_key,
+            spelling_key,
             is_within_limits,
             signing_digest: OnceLock::new(),
             table_keys: OnceLock::new(),
@@ -553,6 +556,11 @@ impl SignedBatch {
     /// Returns the id key of the batch's predecessor.
     pub fn get_predecessor_key(&self) -> Option<BatchKey> {
         self.0.predecessor_key
+    }
+
+    /// Returns the result of [`find_spelling_key`].
+    pub fn get_spelling_key(&self) -> Option<BatchKey> {
+        self.0.spelling_key
     }
 
     /// Returns the key of the batch's id, and then that of each UETR. Those of the first `hasher` are cached.

@@ -139,7 +139,10 @@ impl SharedTable {
         let mut add_record = |(key, record): (BatchKey, BatchRecord)| {
             records.push(encode_batch_record(self.hasher.derive_batch_key(&key), &record))
         };
-        for (position, (entry, updates)) in std::iter::zip(first_position.., entries) {
+        let entries = Vec::from_iter(entries);
+        for (index, &(entry, updates)) in entries.iter().enumerate() {
+            BatchPart::Records.prefetch_after(index, |index| entries.get(index)?.0.as_batch());
+            let position = first_position + index as u64;
             updates.iter().flatten().copied().for_each(&mut add_record);
             derive_transaction_records(entry, position).for_each(&mut add_record);
         }

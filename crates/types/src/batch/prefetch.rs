@@ -18,6 +18,8 @@ pub enum BatchPart {
     /// The debtor, the id key and the transfers.
     Uetrs,
     TableKeys,
+    /// What the records of transaction ids and spellings derive from.
+    Records,
     Encoding,
 }
 
@@ -48,6 +50,13 @@ impl BatchPart {
                 prefetch_value(&inner.id_key);
             }
             Self::TableKeys => prefetch_value(&inner.table_keys),
+            Self::Records => {
+                prefetch_value(&inner.signed.batch.signer);
+                prefetch_value(&inner.signed.batch.transaction_ids);
+                prefetch_value(&inner.signed.batch.transfers);
+                prefetch_value(&inner.content_hash);
+                prefetch_value(&inner.spelling_key);
+            }
             Self::Encoding => prefetch_value(&inner.encoded),
         }
     }
@@ -59,6 +68,7 @@ impl BatchPart {
             Self::TableKeys => {
                 inner.table_keys.get().into_iter().for_each(|(_, keys)| prefetch_value(&keys[..]))
             }
+            Self::Records => {}
             Self::Encoding => prefetch_value(&inner.encoded[..]),
         }
     }
