@@ -24,7 +24,10 @@ fn measure_ed25519(key_count: usize, table_size: TableSize) {
     let secret_keys: Vec<_> = (0..key_count).map(|_| SecretKey::generate()).collect();
     let keys: Vec<_> =
         secret_keys.iter().map(|key| PreparedKey::new(&key.get_public_key()).unwrap()).collect();
-    PublicKey::precompute_tables(&Vec::from_iter(keys.iter().map(PreparedKey::get_public_key)), table_size);
+    let public_keys = Vec::from_iter(keys.iter().map(PreparedKey::get_public_key));
+    measure(&format!("Ed25519, build a {table_size:?} table"), key_count, 1, |_| {
+        PublicKey::precompute_tables(&public_keys, table_size)
+    });
     let digests: Vec<_> = (0..32_768).map(|_| Hash(rand::random())).collect();
     let signatures: Vec<_> =
         std::iter::zip(secret_keys.iter().cycle(), &digests).map(|(key, digest)| key.sign(digest)).collect();

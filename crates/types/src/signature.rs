@@ -66,7 +66,7 @@ impl PublicKey {
         ed25519::Verifier::decode(&self.0).is_some_and(|key| key.verify_without_table(digest, &signature.0))
     }
 
-    /// Gives every [`PreparedKey`] of `keys` its full speed at once. Each takes one to five milliseconds.
+    /// Gives every [`PreparedKey`] of `keys` its full speed at once. Each takes up to a millisecond.
     pub fn precompute_tables(keys: &[Self], size: TableSize) {
         ed25519::precompute_tables(&Vec::from_iter(keys.iter().map(|key| key.0)), size);
     }

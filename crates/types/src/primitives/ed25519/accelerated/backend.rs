@@ -25,13 +25,14 @@ impl Backend {
             .map(Self)
     }
 
+    /// Splits `entries` into one row for each of `points`, and fills it with that point's multiples from 0 on.
     #[allow(unsafe_code)]
-    pub fn convert_points(&self, points: &[EdwardsPoint]) -> Vec<Entry> {
+    pub fn write_multiples(&self, points: &[EdwardsPoint], entries: &mut [Entry]) {
         // SAFETY: `self` proves that the processor has the function's target features.
         unsafe {
             match self.0 {
-                Features::Ifma => ifma::convert_points(points),
-                Features::Avx2 => avx2::convert_points(points),
+                Features::Ifma => ifma::write_multiples(points, entries),
+                Features::Avx2 => avx2::write_multiples(points, entries),
             }
         }
     }

@@ -75,7 +75,7 @@ impl TableCache {
     }
 
     fn check_chunk(&self, checks: &[SignatureCheck<'_>], results: &mut [TableResult]) {
-        // All voting keys become due in the same certificate, and a table takes a millisecond.
+        // All voting keys become due in the same certificate, and a table takes 0.2 ms.
         let mut may_build = true;
         // A lookup writes to memory that all verifying threads share, so consecutive checks of one key share it.
         let mut key_tables: Vec<(&Verifier, Option<Table>)> = Vec::new();

@@ -77,7 +77,7 @@ macro_rules! define_sums {
 
         /// The library reveals only y, but adding the point (i, 0) to (x, y) gives (iy, ix).
         #[target_feature(enable = $features)]
-        pub fn convert_points(points: &[EdwardsPoint]) -> Vec<Entry> {
+        fn convert_points(points: &[EdwardsPoint]) -> Vec<Entry> {
             let order_four = CompressedEdwardsY([0; 32]).decompress().expect("(i, 0) is a curve point");
             let rotated: Vec<_> = points.iter().map(|point| point - order_four).collect();
             let (plain, rotated) =
@@ -86,12 +86,39 @@ macro_rules! define_sums {
             for (plain, rotated) in std::iter::zip(plain.chunks(LANE_COUNT), rotated.chunks(LANE_COUNT)) {
                 // The subtraction gave -ix, and i * -ix = x.
                 let (x, y) = (load_y(rotated).multiply(&broadcast(&SQRT_MINUS_ONE)), load_y(plain));
-                let product = x.multiply(&y).multiply(&broadcast(&TWO_D));
-                let columns = [y.add(&x), y.subtract(&x), product]
-                    .map(|column| column.multiply(&broadcast(&HALF)).store());
-                entries.extend((0..plain.len()).map(|lane| columns.map(|column| column[lane])));
+                entries.extend_from_slice(&build_entries(&x, &y)[..plain.len()]);
             }
             entries
+        }
+
+        #[target_feature(enable = $features)]
+        fn build_entries(x: &Field, y: &Field) -> [Entry; LANE_COUNT] {
+            let product = x.multiply(y).multiply(&broadcast(&TWO_D));
+            let columns =
+                [y.add(x), y.subtract(x), product].map(|column| column.multiply(&broadcast(&HALF)).store());
+            std::array::from_fn(|lane| columns.map(|column| column[lane]))
+        }
+
+        /// Splits `entries` into one row for each of `points`, and fills it with that point's multiples from 0 on.
+        #[target_feature(enable = $features)]
+        pub fn write_multiples(points: &[EdwardsPoint], entries: &mut [Entry]) {
+            let (bases, row_length) = (convert_points(points), entries.len() / points.len());
+            for (bases, rows) in
+                std::iter::zip(bases.chunks(LANE_COUNT), entries.chunks_mut(LANE_COUNT * row_length))
+            {
+                let terms = std::array::from_fn(|lane| (&bases[lane % bases.len()], false));
+                let (zero, one) = (broadcast(&ZERO), broadcast(&ONE));
+                let mut multiples = vec![Points { x: zero, y: one, z: one, t: zero }; row_length];
+                for index in 1..row_length {
+                    multiples[index] = multiples[index - 1];
+                    multiples[index].add_terms(&terms);
+                }
+                visit_affine_points(&multiples, |index, x, y| {
+                    for (row, entry) in std::iter::zip(rows.chunks_mut(row_length), build_entries(x, y)) {
+                        row[index] = entry;
+                    }
+                });
+            }
         }
 
         /// Returns the coordinates of `terms` by lane, and the mask of the negative ones. Negation swaps y + x with y - x.
@@ -166,15 +193,6 @@ macro_rules! define_sums {
                 even.complete_addition(&a, &b, &d.subtract(&c), &d.add(&c));
                 even
             }
-
-            #[target_feature(enable = $features)]
-            fn encode(&self, z_inverse: &Field) -> [[u8; 32]; LANE_COUNT] {
-                let (x, mut y) = (self.x.multiply(z_inverse).store(), self.y.multiply(z_inverse).store());
-                for (x, y) in std::iter::zip(x, &mut y) {
-                    y[3] |= x[0] << 63;
-                }
-                bytemuck::cast(y)
-            }
         }
 
         /// The tables of a whole consortium do not fit the processor's caches.
@@ -219,26 +237,33 @@ macro_rules! define_sums {
                 }
                 points.truncate(pair_count);
             }
-            let mut encodings = encode_points(&points).into_flattened();
-            encodings.truncate(sums.len());
+            let mut encodings = vec![[0; 32]; sums.len()];
+            visit_affine_points(&points, |index, x, y| {
+                let coordinates = std::iter::zip(x.store(), y.store());
+                for (encoding, (x, mut y)) in
+                    std::iter::zip(&mut encodings[index * LANE_COUNT..], coordinates)
+                {
+                    y[3] |= x[0] << 63;
+                    *encoding = bytemuck::cast(y);
+                }
+            });
             encodings
         }
 
-        /// Inverts every Z with one inversion, by Montgomery's method.
+        /// Passes the index, x and y of each of `points` to `visit`. One inversion serves all, by Montgomery's method.
         #[target_feature(enable = $features)]
-        fn encode_points(points: &[Points]) -> Vec<[[u8; 32]; LANE_COUNT]> {
+        fn visit_affine_points(points: &[Points], mut visit: impl FnMut(usize, &Field, &Field)) {
             let (mut prefixes, mut product) = (Vec::with_capacity(points.len()), broadcast(&ONE));
             for point in points {
                 prefixes.push(product);
                 product = product.multiply(&point.z);
             }
             let mut inverse = product.invert();
-            let mut encodings = vec![[[0; 32]; LANE_COUNT]; points.len()];
             for (index, point) in points.iter().enumerate().rev() {
-                encodings[index] = point.encode(&inverse.multiply(&prefixes[index]));
+                let z_inverse = inverse.multiply(&prefixes[index]);
+                visit(index, &point.x.multiply(&z_inverse), &point.y.multiply(&z_inverse));
                 inverse = inverse.multiply(&point.z);
             }
-            encodings
         }
     };
 }

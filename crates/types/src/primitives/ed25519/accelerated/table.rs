@@ -6,7 +6,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use curve25519_dalek::{EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT, traits::Identity};
+use curve25519_dalek::{EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT};
 use sha2::{Digest, Sha512};
 
 use super::{backend::Backend, region::Region, sums::Entry};
@@ -49,19 +49,10 @@ const fn count_row_entries(digit_bits: usize) -> usize {
     1 + (1 << (digit_bits - 1))
 }
 
-fn list_multiples(point: EdwardsPoint, digit_bits: usize) -> Vec<EdwardsPoint> {
-    let mut points = Vec::with_capacity(count_rows(digit_bits) * count_row_entries(digit_bits));
-    let mut row_base = point;
-    for _ in 0..count_rows(digit_bits) {
-        let mut multiple = EdwardsPoint::identity();
-        points.push(multiple);
-        for _ in 1..count_row_entries(digit_bits) {
-            multiple += row_base;
-            points.push(multiple);
-        }
-        row_base = multiple + multiple;
-    }
-    points
+/// Returns [2^(i * `digit_bits`)]`point` for each digit index i.
+fn list_row_bases(point: EdwardsPoint, digit_bits: usize) -> Vec<EdwardsPoint> {
+    let shift_point = |point: &EdwardsPoint| Some((0..digit_bits).fold(*point, |point, _| point + point));
+    std::iter::successors(Some(point), shift_point).take(count_rows(digit_bits)).collect()
 }
 
 impl Table {
@@ -83,7 +74,7 @@ impl Table {
         let length = count_rows(digit_bits) * count_row_entries(digit_bits);
         let mut region = Region::allocate(points.len() * length);
         for (point, entries) in std::iter::zip(points, region.get_entries_mut().chunks_mut(length)) {
-            entries.copy_from_slice(&backend.convert_points(&list_multiples(*point, digit_bits)));
+            backend.write_multiples(&list_row_bases(*point, digit_bits), entries);
         }
         let region = Arc::new(region);
         let build_table =

@@ -199,6 +199,27 @@ define_field_test!(
 );
 
 #[test]
+fn every_entry_of_a_row_is_its_multiple() {
+    const ROW_LENGTH: usize = 33;
+    let points =
+        Vec::from_iter((0..11u8).map(|index| {
+            EdwardsPoint::mul_base(&Scalar::from(index)) + EIGHT_TORSION[usize::from(index) % 8]
+        }));
+    let prime = (BigUint::from(1u8) << 255u32) - 19u8;
+    for backend in Backend::detect_all() {
+        let mut entries = vec![[[0; 4]; 3]; points.len() * ROW_LENGTH];
+        backend.write_multiples(&points, &mut entries);
+        for (index, entry) in entries.iter().enumerate() {
+            let [sum, difference, _] = entry.map(|words| BigUint::from_bytes_le(bytemuck::bytes_of(&words)));
+            let (x, y) = ((&sum + &prime - &difference) % &prime, (sum + difference) % &prime);
+            let expected =
+                (points[index / ROW_LENGTH] * Scalar::from((index % ROW_LENGTH) as u64)).compress();
+            assert_eq!(y | (x % 2u8) << 255u32, BigUint::from_bytes_le(&expected.0), "entry {index}");
+        }
+    }
+}
+
+#[test]
 fn the_canonical_scalars_are_those_of_the_library() {
     let order = BigUint::from_bytes_le((-Scalar::ONE).as_bytes()) + 1u8;
     for bit in 0..253u32 {
