@@ -25,6 +25,7 @@ Each file records one design decision: the problem, every option with its number
 - [The longest waits, and why some miss their targets](longest-waits.md)
 - [When a commit vote leaves](commit-votes.md)
 - [A replay that outruns the load](catch-up-under-load.md)
+- [Recovery after outages](recovery-after-outages.md)
 - [The replica as components](replica-components.md)
 
 ## Data path and speed

@@ -325,6 +325,16 @@ def test_a_node_that_falsely_says_overloaded_stops_no_batch(start_node):
     assert {answer.position for answer in answers} == {ledger.receipt["position"]}
 
 
+def test_a_batch_without_a_permit_returns_to_the_first_node(ledger, start_node):
+    refusals = iter([refuse_with("overloaded")])
+    first = start_node(lambda path: next(refusals, ledger.answer_honestly)(path))
+    client = ledger.build_client([first, start_node(refuse_with("overloaded"))])
+    client._window = hedging.FailoverWindow(60)
+    while client._window.request_permit():
+        pass
+    assert client.submit_batch(ledger.batch).position == ledger.receipt["position"]
+
+
 @pytest.mark.parametrize("first_code", ["unavailable", "timeout", None])
 def test_overloaded_means_that_no_node_took_the_batch(ledger, start_node, first_code):
     nodes = [start_node(refuse_with(code)) for code in (first_code, *["overloaded"] * 3)]

@@ -162,7 +162,10 @@ impl Connection {
     /// Fails every waiting and every later request.
     pub fn close(&self, reason: String) {
         let mut state = self.lock_state();
+        let mut waiters = Vec::from_iter(state.waiters.drain());
         *state = State { close_reason: Some(reason), has_opened: state.has_opened, ..State::default() };
+        // Their calls wake, and so are repeated, the oldest first.
+        waiters.sort_unstable_by_key(|(id, _)| *id);
     }
 
     pub async fn call(&self, request: &Request) -> Result<Response, NodeFailure> {

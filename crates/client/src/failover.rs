@@ -47,6 +47,7 @@ struct Schedule<'a> {
     attempts: Vec<NodeAttempts>,
     /// True once an attempt has ended in a way that lets its node order the item.
     has_ambiguous_failure: bool,
+    has_reconnected: bool,
 }
 
 /// A call's claim on the failover window. Only batches have a window.
@@ -254,6 +255,15 @@ impl Schedule<'_> {
         (attempts.is_waiting, attempts.failure, attempts.failure_time) = (false, failure, now);
     }
 
+    /// Returns true, once, if the first node's connection has ended with the request open. That node may only have paused,
+    /// and a new connection keeps the batch ahead of later ones.
+    fn take_broken_attempt(&mut self) -> bool {
+        let is_broken = |attempts: &NodeAttempts| {
+            attempts.index == 0 && matches!(attempts.failure, NodeFailure::Connection(_))
+        };
+        self.attempts.iter().any(is_broken) && !std::mem::replace(&mut self.has_reconnected, true)
+    }
+
     fn list_refusals(&self) -> impl Iterator<Item = (BankId, &Error)> {
         self.attempts.iter().filter_map(|attempts| match &attempts.failure {
             NodeFailure::Refusal(error) => Some((self.nodes[attempts.index].get_bank(), error)),
@@ -327,6 +337,7 @@ impl Client {
             first_index,
             attempts: Vec::with_capacity(1),
             has_ambiguous_failure: false,
+            has_reconnected: false,
         };
         let (hedging, attempt) = (&self.inner.hedging[kind as usize], &attempt);
         let mut now = Instant::now();
@@ -384,9 +395,15 @@ impl Client {
                 // The call goes ahead even without a permit. With one, its answer grows the window.
                 gate.try_open(now);
                 (started, retry_time) = (schedule.start_attempt(Some(index), now), None);
+            } else if overload.is_some() && running.is_empty() && schedule.take_broken_attempt() {
+                (started, retry_time) = (schedule.start_attempt(Some(0), now), None);
             } else if overload.is_some() && !gate.try_open(now) {
                 if let Some(overload) = overload.filter(|_| gate.is_congested && running.is_empty()) {
                     return Err(schedule.into_overload_error(overload));
+                }
+                // The window opens more slowly than the first node drains the backlog of an outage.
+                if running.is_empty() && now >= last_attempt_time + RETRY_DELAY {
+                    started = schedule.start_attempt(Some(0), now);
                 }
                 tick_time = compute_tick_time(now - start_time, self.inner.failover_window.interval, now);
                 retry_time = Some(tick_time);

@@ -225,6 +225,7 @@ impl<S: Store> Replica<S> {
                 replica.send_ping(bank);
                 replica.request_recovery_answers(&[bank]);
                 replica.send_health_report(vec![bank]);
+                replica.repeat_timeout(bank);
             }
             replica.charge_discarded_bytes(bank, Channel::Payload, discarded_bytes);
             replica.handle_data_path_connection(bank, is_connected);

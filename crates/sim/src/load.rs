@@ -201,7 +201,7 @@ impl Cluster {
         self.submit_transfers(node, transfer_count, false)
     }
 
-    fn submit_transfers(
+    pub(crate) fn submit_transfers(
         &mut self,
         node: NodeIndex,
         transfer_count: usize,

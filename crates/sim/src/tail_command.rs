@@ -19,6 +19,9 @@ pub struct TailArguments {
     /// The seconds of load before the fault. --duration is the time after it.
     #[arg(long, default_value_t = 2)]
     warmup: u64,
+    /// The length of a partition, and the time for which a site that restarts is down.
+    #[arg(long, default_value_t = 4_000)]
+    outage_ms: u64,
     /// The one-way delay between sites. With --sites equal to --voters, it applies to every link.
     #[arg(long, default_value_t = 15)]
     delay_ms: u64,
@@ -63,6 +66,7 @@ pub fn run_tail_command(arguments: TailArguments) -> Result<bool, Box<dyn Error>
         fault: arguments.fault,
         strategy: arguments.strategy.as_deref().map(Strategy::read).transpose()?,
         warmup_s: arguments.warmup,
+        outage_ms: arguments.outage_ms,
         delay_ms: arguments.delay_ms,
         max_sync_us: arguments.max_sync_us,
         in_flight_count: arguments.in_flight,

@@ -23,6 +23,8 @@ fn each_fault_changes_the_view_or_the_epoch_that_it_should() {
             None | CutOtherSite | FreezeRandom | FreezeFirst | KillFirst => (false, false),
             FreezeLeader | KillLeader | CutLeaderSite | Handover => (true, false),
             Epoch | Exclusion => (false, true),
+            // These outlast the load, and have tests of their own.
+            Partition | RestartSite => continue,
             // Storms exceed the exclusions that a small cluster allows.
             StormProofs | StormMixed | StormSilent | Strategy => continue,
         };
@@ -74,4 +76,42 @@ fn the_busiest_bank_takes_four_delays_between_distant_sites() {
     (options.load.site_count, options.load.batches_per_s) = (11, 1_500);
     let report = run_fault(&options);
     assert!(report.before.p99_us.min(report.others.p99_us) < 310_000, "{report}");
+}
+
+/// The load is about half of what the processors, or the links, carry.
+#[test]
+fn the_backlog_of_a_partition_settles_the_oldest_first_and_none_of_it_is_refused() {
+    for (link_mbit_s, processor_cost_percent, transfer_count) in [(None, 2_500, 20), (Some(10), 100, 28)] {
+        let mut options = build_options(TailFault::Partition, 0);
+        options.load = LoadOptions {
+            link_mbit_s,
+            processor_cost_percent,
+            transfer_count,
+            duration_s: 7,
+            ..options.load
+        };
+        let report = run_fault(&options);
+        let max_wait_us = 1000 * options.outage_ms + 1_500_000;
+        assert!(report.refused_count == 0 && report.others.max_us < max_wait_us, "{link_mbit_s:?}: {report}");
+    }
+}
+
+/// The handover ends the view and the one of the fence, and the next is that of the restarted voter. Waiting for
+/// it until the voters report it takes the longest wait beyond 380 ms.
+#[test]
+fn the_turn_of_a_voter_that_is_catching_up_is_skipped() {
+    for seed in 0..2 {
+        let mut options = build_options(TailFault::RestartSite, seed);
+        options.load = LoadOptions {
+            site_count: 7,
+            link_mbit_s: Some(100),
+            batches_per_s: 600,
+            transfer_count: 32,
+            has_long_references: true,
+            duration_s: 6,
+            ..options.load
+        };
+        let report = run_fault(&options);
+        assert!(report.view_change_count == 3 && report.others.max_us < 300_000, "seed {seed}: {report}");
+    }
 }

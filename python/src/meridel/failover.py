@@ -65,6 +65,7 @@ class Call(Generic[T]):
         self._attempt_time = 0.0
         # Each idle node, with the time from which it may be asked.
         self._idle = collections.deque((0.0, node) for node in nodes)
+        self._first_node = next(iter(nodes), None)
         self._active: set[Session] = set()
         # The one attempt in which each bank may supersede others. A liar declares a new remainder in each.
         self._superseding_sessions: dict[str, Session] = {}
@@ -150,6 +151,19 @@ class Call(Generic[T]):
             raise self._build_error("overloaded", "the cluster is overloaded")
         return self._permit is not None
 
+    def _return_to_first_node(self, now: float) -> bool:
+        """Asks the first node again if no node holds the request, and returns True then.
+
+        The window opens more slowly than that node drains the backlog of an outage.
+        """
+        entry = next((entry for entry in self._idle if entry[1] is self._first_node), None)
+        if self._active or entry is None or now < entry[0]:
+            return False
+        self._idle.remove(entry)
+        self._idle.appendleft(entry)
+        self._start_attempt()
+        return True
+
     def _limit_hedge_delay(self, delay: float) -> float:
         """If possible, it is short enough to ask f + 1 nodes within three quarters of the timeout."""
         limit = max(0.75 * self._timeout / max(self._fault_bound, 1), MIN_HEDGE_DELAY_SECONDS)
@@ -201,6 +215,8 @@ class Call(Generic[T]):
                         continue
                     if self._try_get_permit(is_hedge):
                         self._start_attempt()
+                        is_hedge = True
+                    elif self._return_to_first_node(now):
                         is_hedge = True
                     else:
                         hedge_time = now + PERMIT_POLL_SECONDS

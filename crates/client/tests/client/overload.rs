@@ -103,3 +103,40 @@ async fn node_that_is_unreachable_or_catching_up_has_taken_no_batch() {
     let error = cluster.build_client().submit_batch(&cluster.sign_batch("b")).await.unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::Overloaded));
 }
+
+/// The other nodes answer nothing, so the window's four permits are never returned.
+#[tokio::test]
+async fn batch_without_a_permit_returns_to_the_first_node() {
+    let cluster = MockCluster::start(4).await;
+    let mut request_count = 0;
+    cluster.set_behavior(0, move |ledger, request| {
+        request_count += 1;
+        if request_count <= BATCH_COUNT {
+            refuse_as_overloaded()
+        } else {
+            Reply::Respond(ledger.answer_request(request))
+        }
+    });
+    (1..4).for_each(|index| cluster.set_behavior(index, |_, _| Reply::Ignore));
+    let client = build_client(&cluster, 8000).with_timeout(Duration::from_secs(5));
+    let receipt_count = submit_batches(&cluster, &client).await.iter().flatten().count();
+    assert_eq!((receipt_count, count_copies(&cluster)), (BATCH_COUNT - 4, 4));
+}
+
+#[tokio::test]
+async fn batches_of_a_broken_connection_return_to_its_node_if_the_next_is_overloaded() {
+    let cluster = MockCluster::start(4).await;
+    let client = build_client(&cluster, 4000);
+    client.submit_batch(&cluster.sign_batch("first")).await.unwrap();
+    // A younger connection is not replaced at once.
+    tokio::time::sleep(Duration::from_millis(150)).await;
+    let mut is_first = true;
+    cluster.set_behavior(0, move |ledger, request| match std::mem::take(&mut is_first) {
+        true => Reply::Disconnect,
+        false => Reply::Respond(ledger.answer_request(request)),
+    });
+    (1..4).for_each(|index| cluster.set_behavior(index, |_, _| refuse_as_overloaded()));
+    for result in submit_batches(&cluster, &client).await {
+        result.unwrap();
+    }
+}

@@ -7,6 +7,7 @@ use crate::{
         lanes::{MIN_CREDIT_BYTES, Quorums},
         link_probe::{FAST_LINK_BYTES_PER_US, LinkProber},
         load_meter::{LoadLimits, LoadMeter},
+        outbox::MIN_OUTAGE_US,
         timing::Timing,
         window::Window,
     },
@@ -51,6 +52,9 @@ pub(crate) struct Pacing {
     is_congested: bool,
     /// The credit in the leader's newest cut.
     granted_bytes: u64,
+    /// The time of the last prepare certificate, and the credit then.
+    certified_us: u64,
+    certified_credit_bytes: u64,
     last_prepare_us: u64,
     smoothed_prepare_us: u64,
     /// Inbound and outbound together.
@@ -73,6 +77,8 @@ impl Pacing {
             block_rate: Window::new(MIN_BLOCK_RATE, MAX_BLOCK_RATE, MAX_BLOCK_RATE),
             smoothed_block_bytes: 0,
             is_congested: false,
+            certified_us: 0,
+            certified_credit_bytes: 0,
             last_prepare_us: 0,
             smoothed_prepare_us: 0,
             smoothed_link_queue_us: 0,
@@ -148,6 +154,11 @@ impl Pacing {
         self.prober.record_work(timing);
         self.load.record_block(byte_count as u64, timing.now_us);
         self.credit.set_max(self.compute_limits().max_credit_bytes);
+        // An outage is no queue, and its backlog needs the credit at once. Slower links halve it each time.
+        if timing.now_us >= std::mem::replace(&mut self.certified_us, timing.now_us) + MIN_OUTAGE_US {
+            self.credit.raise_size(self.certified_credit_bytes / 2);
+        }
+        self.certified_credit_bytes = self.credit.get_size();
         (self.last_prepare_us, self.last_block_bytes) = (wait_us, byte_count);
         self.smoothed_block_bytes = (3 * self.smoothed_block_bytes + byte_count as u64) / 4;
         self.smoothed_prepare_us = (7 * self.smoothed_prepare_us + wait_us) / 8;

@@ -102,6 +102,10 @@ impl Window {
         (self.size, self.max_growth) = (self.initial, 0);
     }
 
+    pub fn raise_size(&mut self, size: u64) {
+        self.size = self.size.max(size.min(self.max));
+    }
+
     /// Busy hosts delay packets on idle links. Slow links must not tolerate that: their queues are as uneven.
     pub fn set_jitter_tolerance(&mut self, is_tolerated: bool) {
         self.is_jitter_tolerated = is_tolerated;

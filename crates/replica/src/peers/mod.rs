@@ -18,7 +18,7 @@ mod waste;
 
 use std::collections::BTreeMap;
 
-use meridel_types::{BankId, api::MemberState};
+use meridel_types::{BankId, Rank, api::MemberState};
 
 use self::distance::{CommitDistances, RoundTrips};
 use crate::{
@@ -36,6 +36,8 @@ const MAX_ROUND_MS: u64 = 2_000;
 const MIN_JUMP_US: u64 = 10_000;
 /// Fewer than a third of the voters can fake a jump, so two more pings for each cannot sustain a series.
 const PINGS_PER_JUMP: usize = 2;
+/// In blocks. A voter that lacks more than a pipeline of them would open its view later than the next leader can.
+const MAX_LEADER_LAG: u64 = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
@@ -43,6 +45,8 @@ pub(crate) struct Peer {
     progress: Progress,
     /// `progress` lacked more blocks than votes can supply, and the peer has cast no current vote since.
     needs_catch_up: bool,
+    /// Its last timeout lacked more than `MAX_LEADER_LAG` commits, and it has shown no current block since.
+    has_outdated_timeout: bool,
     /// Whether `progress` was behind this node when it arrived.
     is_lagging: bool,
     reported_state: Option<MemberState>,
@@ -122,6 +126,13 @@ impl Peer {
     /// Returns true if the peer is disconnected or far behind, or has ignored a ping for `timeout_us`.
     pub fn is_unavailable(&self, now_us: u64, timeout_us: u64) -> bool {
         !self.is_connected || now_us < self.restoring_until_us || self.is_silent(now_us, timeout_us)
+    }
+
+    /// Returns true if the peer's own messages show that it cannot follow the views. A liar only forfeits its turn.
+    pub fn is_catching_up(&self) -> bool {
+        self.needs_catch_up
+            || self.has_outdated_timeout
+            || self.reported_state == Some(MemberState::CatchingUp)
     }
 
     fn is_silent(&self, now_us: u64, timeout_us: u64) -> bool {
@@ -246,7 +257,15 @@ impl Peers {
 
     /// Runs for a vote that is neither stale nor early.
     pub fn record_current_vote(&mut self, sender: BankId) {
-        self.by_bank.entry(sender).and_modify(|peer| peer.needs_catch_up = false);
+        self.by_bank
+            .entry(sender)
+            .and_modify(|peer| (peer.needs_catch_up, peer.has_outdated_timeout) = (false, false));
+    }
+
+    /// Runs for a timeout of the current epoch, whose sender has no certificate above `highest_rank`.
+    pub fn record_timeout(&mut self, sender: BankId, highest_rank: Rank, committed_rank: Rank) {
+        let is_outdated = committed_rank.height.saturating_sub(highest_rank.height) > MAX_LEADER_LAG;
+        self.by_bank.entry(sender).and_modify(|peer| peer.has_outdated_timeout = is_outdated);
     }
 
     /// Returns false if `sender` is not a peer.
@@ -261,6 +280,7 @@ impl Peers {
         let height = if progress.epoch < own.epoch { 0 } else { progress.committed_rank.height };
         peer.needs_catch_up = progress.epoch <= own.epoch
             && own.committed_rank.height.saturating_sub(height) > MAX_VOTE_DISTANCE;
+        peer.has_outdated_timeout &= own.committed_rank.height.saturating_sub(height) > MAX_LEADER_LAG;
         (peer.progress, peer.is_lagging) = (progress, is_lagging);
     }
 

@@ -5,7 +5,10 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use meridel_ledger::{BatchRecords, ExecutedBlock, Ledger};
@@ -15,8 +18,8 @@ use crate::{
     persistence::encoded_entries::DecodedEntries,
 };
 
-/// Enough that the executor has work while the replica stores a result. Each adds a layer to every lookup.
-const MAX_JOB_COUNT: usize = 4;
+/// About 50 ms of execution, so that neither thread waits while a busy host stalls the other.
+const MAX_JOB_COUNT: usize = 32;
 
 /// What a job leaves for the later ones. It stays empty if the job fails.
 type JobState = Arc<OnceLock<(Ledger, Arc<BatchRecords>)>>;
@@ -24,8 +27,9 @@ type JobState = Arc<OnceLock<(Ledger, Arc<BatchRecords>)>>;
 #[derive(Clone, Debug)]
 pub(crate) struct ReplayJob {
     stored_ledger: Ledger,
-    /// The jobs between `stored_ledger` and this one, the newest first.
-    earlier_states: Vec<JobState>,
+    /// The jobs between `stored_ledger` and this one, the newest first, each with the position after its entries.
+    earlier_jobs: Vec<(JobState, u64)>,
+    stored_end: Arc<AtomicU64>,
     state: JobState,
     entries: DecodedEntries,
 }
@@ -39,11 +43,15 @@ impl ReplayJob {
     }
 
     fn execute_entries(&self, table: &impl TableReader) -> Fallible<ExecutedBlock> {
-        let earlier: Option<Vec<_>> = self.earlier_states.iter().map(|state| state.get()).collect();
+        let earlier: Option<Vec<_>> = self.earlier_jobs.iter().map(|(state, _)| state.get()).collect();
         let earlier =
             earlier.ok_or_else(|| FatalError::Inconsistent("an earlier replay job has failed".into()))?;
         let parent = earlier.first().map_or(&self.stored_ledger, |(ledger, _)| ledger);
-        let index = BranchIndex::new(earlier.iter().map(|(_, records)| &**records).collect(), table);
+        // Each layer slows every lookup, so those that the table has gained since are left out.
+        let stored_end = self.stored_end.load(Ordering::Acquire);
+        let layer_count = self.earlier_jobs.partition_point(|(_, end)| *end > stored_end);
+        let layers = earlier[..layer_count].iter().map(|(_, records)| &**records);
+        let index = BranchIndex::new(layers.collect(), table);
         let executed = execute_entries(parent, &index, &self.entries)?;
         self.state.get_or_init(|| (executed.ledger.clone(), Arc::clone(&executed.records)));
         Ok(executed)
@@ -56,6 +64,8 @@ pub(crate) struct Replay {
     jobs: VecDeque<(JobState, u64)>,
     /// The number of invalidated jobs, whose results arrive first.
     stale_count: usize,
+    /// The position up to which the table has the results of the valid jobs.
+    stored_end: Arc<AtomicU64>,
 }
 
 impl Replay {
@@ -75,15 +85,22 @@ impl Replay {
     /// `entries` must start at [`Self::find_end`] or, without one, at the end of `stored_ledger`.
     pub fn start_job(&mut self, stored_ledger: &Ledger, entries: DecodedEntries) -> ReplayJob {
         let end = self.find_end().unwrap_or(stored_ledger.get_size()) + entries.len() as u64;
-        let earlier_states = self.jobs.iter().rev().map(|(state, _)| Arc::clone(state)).collect();
+        let (earlier_jobs, stored_end) =
+            (self.jobs.iter().rev().cloned().collect(), Arc::clone(&self.stored_end));
         let state = JobState::default();
         self.jobs.push_back((Arc::clone(&state), end));
-        ReplayJob { stored_ledger: stored_ledger.clone(), earlier_states, state, entries }
+        ReplayJob { stored_ledger: stored_ledger.clone(), earlier_jobs, stored_end, state, entries }
     }
 
     /// Runs when the ledger or the duplicate table changes other than by a result.
     pub fn invalidate_jobs(&mut self) {
         self.stale_count += std::mem::take(&mut self.jobs).len();
+        self.stored_end = Arc::default();
+    }
+
+    /// Runs once the table has the result that ends at `position`.
+    pub fn record_stored(&self, position: u64) {
+        self.stored_end.store(position, Ordering::Release);
     }
 
     /// Takes the result of the oldest job. Returns `None` if it is stale. Otherwise the caller must store it.
@@ -148,7 +165,7 @@ mod tests {
 
     #[test]
     fn a_job_sees_the_records_of_earlier_ones_whether_or_not_they_are_stored() {
-        for is_stored in [false, true] {
+        for (is_stored, is_known) in [(false, false), (true, false), (true, true)] {
             let ((ledger, entries), mut replay, mut table) =
                 (build_history(), Replay::default(), Table::default());
             let [first, second] = entries.map(|entries| replay.start_job(&ledger, entries));
@@ -157,6 +174,7 @@ mod tests {
             if is_stored {
                 table.0.extend(executed.records);
             }
+            replay.record_stored(u64::from(is_known));
             let (_, executed) = replay.finish_job(second.run(&table)).unwrap().unwrap();
             assert_eq!((executed.ledger.get_size(), replay.is_busy()), (2, false));
         }

@@ -63,7 +63,7 @@ impl ViewContext {
 pub(crate) trait Leaders {
     fn find_leader(&self, view: u64) -> BankId;
 
-    /// Returns true if `bank` is disconnected, proven guilty or far behind, or has ignored a ping for `timeout_us`.
+    /// Returns true if `bank` is disconnected, proven guilty or catching up, or has ignored a ping for `timeout_us`.
     fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool;
 
     /// Returns 0 if `bank` has answered no ping yet.

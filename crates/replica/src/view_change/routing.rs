@@ -39,7 +39,7 @@ impl Leaders for KnownLeaders<'_> {
         // With more than f proofs waiting, skipping the accused could skip every leader.
         let has_pending_proof = self.inline_work.has_proof(bank)
             && self.inline_work.get_proof_count() <= self.epoch.get_fault_bound();
-        has_pending_proof || peer.is_unavailable(self.now_us, timeout_us)
+        has_pending_proof || peer.is_unavailable(self.now_us, timeout_us) || peer.is_catching_up()
     }
 
     fn get_round_trip_us(&self, bank: BankId) -> u64 {
@@ -379,12 +379,22 @@ impl<S: Store> Replica<S> {
         self.handle_timeout(self.config.bank, &timeout);
     }
 
+    /// Runs when `bank` has connected. After a partition, the next view waits for this timeout.
+    pub(crate) fn repeat_timeout(&mut self, bank: BankId) {
+        if self.epoch.is_voter(bank)
+            && let Some(timeout) = self.epoch.timeouts.sign_sent_timeout(&self.epoch.signer)
+        {
+            self.send_to(bank, Message::Timeout(timeout));
+        }
+    }
+
     pub(crate) fn handle_timeout(&mut self, sender: BankId, timeout: &Timeout) {
         let Some(voter) = self.epoch.membership.find_index(sender) else { return };
         let fault_bound = self.epoch.membership.get_fault_bound();
         self.due.view_review |=
             self.epoch.timeouts.record_timeout(voter, timeout, self.view.number, fault_bound);
         let TimeoutStatement { epoch, view, highest_rank } = timeout.statement;
+        self.peers.record_timeout(sender, highest_rank, self.chain.root.get_rank());
         self.record_claim(sender, Progress { epoch, view, highest_rank, ..Progress::default() });
     }
 

@@ -36,6 +36,11 @@ fn find_collector(context: &ViewContext, leaders: &impl Leaders, view: u64, vote
         .unwrap_or(context.own_bank)
 }
 
+fn sign_timeout(signer: &Signer) -> Option<Timeout> {
+    let (statement, signature) = signer.has_timed_out().then(|| signer.sign_timeout().ok())??;
+    Some(Timeout { statement, signature })
+}
+
 impl Timeouts {
     pub fn has_timeouts(&self) -> bool {
         self.tally.has_timeouts()
@@ -48,10 +53,12 @@ impl Timeouts {
 
     /// Returns this node's timeout if it is due and `signer` allows it.
     pub(super) fn sign_due_timeout(&self, signer: &Signer, now_us: u64) -> Option<Timeout> {
-        if self.next_send_us.is_some_and(|next_us| now_us < next_us) || !signer.has_timed_out() {
-            return None;
-        }
-        signer.sign_timeout().ok().map(|(statement, signature)| Timeout { statement, signature })
+        self.next_send_us.is_none_or(|next_us| now_us >= next_us).then(|| sign_timeout(signer))?
+    }
+
+    /// Returns this node's timeout if it has sent one in the current view.
+    pub(super) fn sign_sent_timeout(&self, signer: &Signer) -> Option<Timeout> {
+        self.next_send_us.and_then(|_| sign_timeout(signer))
     }
 
     /// Returns true if this node's next timeout goes only to the collectors.

@@ -14,10 +14,12 @@ use rand::{
 };
 
 use super::TailOptions;
-use crate::{Cluster, NodeIndex, Random, Retry, RuleAction, Violation};
+use crate::{Cluster, NodeIndex, Random, Retry, RuleAction, RuleId, Violation};
 
 const STORM_WAVE_COUNT: usize = 4;
 const STATUS_INTERVAL_MS: u64 = 5;
+/// The default of a real node's `link_timeout_ms`.
+const LINK_TIMEOUT_MS: u64 = 1_500;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum TailFault {
@@ -33,6 +35,10 @@ pub enum TailFault {
     /// The leader's site loses all traffic with the others, and its connections stay open.
     CutLeaderSite,
     CutOtherSite,
+    /// Two halves lose all traffic with each other for --outage-ms, and close their connections as real nodes do.
+    Partition,
+    /// A site without the leader loses its power, and starts again after --outage-ms.
+    RestartSite,
     /// The leader's term ends.
     Handover,
     /// A motion registers a bank, which closes the epoch and keeps the voters.
@@ -59,6 +65,8 @@ pub(super) struct FaultInjector<'a> {
     stopped_leaders: Vec<NodeIndex>,
     /// Up to f voters, spread over the indexes, that do not lead when the fault starts.
     followers: Vec<NodeIndex>,
+    /// Holds the messages of a partition until its connections close.
+    partition_rule: Option<RuleId>,
     /// What was done, and when.
     notes: Vec<(u64, String)>,
 }
@@ -67,7 +75,16 @@ impl<'a> FaultInjector<'a> {
     pub fn new(options: &'a TailOptions, seed: u64) -> Self {
         let (unreachable, accused, stopped_leaders, followers, notes) = Default::default();
         let random = Random::seed_from_u64(seed);
-        Self { options, random, unreachable, accused, stopped_leaders, followers, notes }
+        Self {
+            options,
+            random,
+            unreachable,
+            accused,
+            stopped_leaders,
+            followers,
+            partition_rule: None,
+            notes,
+        }
     }
 
     pub fn is_reachable(&self, node: NodeIndex) -> bool {
@@ -87,6 +104,13 @@ impl<'a> FaultInjector<'a> {
         use TailFault::{StormMixed, StormProofs, StormSilent};
         if elapsed_ms == 0 {
             self.start_fault(cluster)?;
+        }
+        match self.options.fault {
+            TailFault::Partition => self.advance_partition(cluster, elapsed_ms),
+            TailFault::RestartSite if elapsed_ms == self.options.outage_ms => {
+                self.unreachable.iter().try_for_each(|node| cluster.start_node(*node))?
+            }
+            _ => {}
         }
         if matches!(self.options.fault, StormProofs | StormMixed | StormSilent)
             && elapsed_ms.is_multiple_of(STATUS_INTERVAL_MS)
@@ -140,6 +164,11 @@ impl<'a> FaultInjector<'a> {
             }
             TailFault::CutLeaderSite => self.cut_site(cluster, leader),
             TailFault::CutOtherSite => self.cut_site(cluster, leader + 2),
+            TailFault::RestartSite => {
+                let site_count = self.options.load.site_count;
+                self.unreachable.extend(((leader + 2) % site_count..voter_count).step_by(site_count));
+                self.unreachable.iter().for_each(|node| cluster.crash_node(*node));
+            }
             TailFault::Epoch => {
                 let member = cluster.build_member(voter_count);
                 let motion = cluster.build_motion(MotionAction::Register { member });
@@ -156,6 +185,25 @@ impl<'a> FaultInjector<'a> {
             _ => {}
         }
         Ok(())
+    }
+
+    fn advance_partition(&mut self, cluster: &mut Cluster, elapsed_ms: u64) {
+        let (side_count, outage_ms) = (cluster.config.voter_count / 2, self.options.outage_ms);
+        let side = || Vec::from_iter(0..side_count);
+        if elapsed_ms == 0 {
+            self.partition_rule = Some(cluster.add_rule(RuleAction::Hold, move |envelope| {
+                (envelope.sender < side_count) != (envelope.recipient < side_count)
+            }));
+        }
+        if elapsed_ms == outage_ms {
+            match self.partition_rule.take() {
+                Some(rule) => cluster.remove_rule(rule),
+                None => cluster.set_partition(&side(), false),
+            }
+        } else if let Some(rule) = self.partition_rule.take_if(|_| elapsed_ms == LINK_TIMEOUT_MS) {
+            cluster.take_rule(rule);
+            cluster.set_partition(&side(), true);
+        }
     }
 
     /// Cuts off the site of `node`.

@@ -32,6 +32,8 @@ pub struct TailOptions {
     pub strategy: Option<Strategy>,
     /// The seconds of load before the fault.
     pub warmup_s: u64,
+    /// The length of [`TailFault::Partition`] and [`TailFault::RestartSite`].
+    pub outage_ms: u64,
     /// The one-way delay between sites.
     pub delay_ms: u64,
     pub max_sync_us: u64,
@@ -49,6 +51,7 @@ impl TailOptions {
             fault,
             strategy: None,
             warmup_s: 1,
+            outage_ms: 4_000,
             delay_ms: 15,
             max_sync_us: 5_000,
             in_flight_count: 300,
@@ -147,7 +150,7 @@ pub fn run_tail(options: &TailOptions) -> Result<TailReport, Violation> {
             let node = senders[random.sample(&weights)];
             if injector.is_reachable(node) {
                 open_indexes.push(submissions.len());
-                let operation = cluster.submit_load_batch(node, load.transfer_count);
+                let operation = cluster.submit_transfers(node, load.transfer_count, load.has_long_references);
                 submissions.push(Submission::new(node, operation, cluster.now_us));
             }
             arrival_us -= (1.0 - random.random::<f64>()).ln() / load.batches_per_s as f64 * SECOND_US as f64;

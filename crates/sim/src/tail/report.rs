@@ -12,6 +12,7 @@ const STAGE_NAMES: [&str; 5] = ["to proposal", "prepare votes", "commit votes", 
 const STAGE_ROWS: [(&str, usize, usize); 3] =
     [("p45-p55", 450, 550), ("p98.5-p99.5", 985, 995), ("above p99.9", 999, 1000)];
 const MAX_TIMELINE_LINE_COUNT: usize = 150;
+const BACKLOG_INTERVAL_US: u64 = 250_000;
 const LISTED_BLOCK_COUNT: usize = 12;
 
 /// The waits are those of the batches that were open at the fault or submitted after it.
@@ -55,6 +56,7 @@ impl TailReport {
             measured.iter().partition(|submission| injector.is_accused(submission.node));
         let before = earlier.into_iter().filter(|submission| submission.end_us >= Some(fault_us - SECOND_US));
         let mut details = analysis.describe_views(injector.get_notes());
+        details.extend(analysis.describe_backlog(&measured));
         details.extend(analysis.describe_stages(&measured));
         details.extend(analysis.describe_slowest("slowest batch", &others));
         details.extend(analysis.describe_slowest("slowest batch of an accused bank", &accused));
@@ -159,6 +161,29 @@ impl<'a> Analysis<'a> {
         [title]
             .into_iter()
             .chain(lines.map(|(us, text)| format!("{:>7} {text}", self.format_time(us))))
+            .collect()
+    }
+
+    /// Returns a line for each interval, with its receipts and with the batches that are open at its end.
+    fn describe_backlog(&self, submissions: &[&Submission]) -> Vec<String> {
+        let describe_interval = |start_us: u64| {
+            let interval = start_us..start_us + BACKLOG_INTERVAL_US;
+            let is_answered =
+                |submission: &&&Submission| submission.end_us.is_some_and(|us| interval.contains(&us));
+            let open = submissions.iter().filter(|submission| {
+                submission.start_us < interval.end && submission.end_us.is_none_or(|us| us >= interval.end)
+            });
+            let oldest =
+                open.clone().next().map_or(String::new(), |Submission { node, start_us, .. }| {
+                    format!(", the oldest for {} ms at node {node}", (interval.end - start_us) / 1000)
+                });
+            let (time, receipt_count) =
+                (self.format_time(interval.end), submissions.iter().filter(is_answered).count());
+            format!("{time:>7} {receipt_count} receipts, {} open{oldest}", open.count())
+        };
+        (self.fault_us..self.cluster.now_us)
+            .step_by(BACKLOG_INTERVAL_US as usize)
+            .map(describe_interval)
             .collect()
     }
 

@@ -3,7 +3,8 @@
 use meridel_types::{BankId, SignedBatch};
 
 use super::{
-    ClassState, Entry, EntryId, MAX_COMMIT_GAP_US, Outbox, State, carriers::QUEUE_MEMORY_US, entries::Debtor,
+    ClassState, Entry, EntryId, MAX_COMMIT_GAP_US, MIN_OUTAGE_US, Outbox, State, carriers::QUEUE_MEMORY_US,
+    entries::Debtor,
 };
 use crate::SizeClass;
 
@@ -34,6 +35,14 @@ impl Outbox {
         self.release_postponed(u64::MAX, now_us);
         if now_us >= self.last_commit_us + MAX_COMMIT_GAP_US {
             self.restart_timers(now_us);
+        }
+    }
+
+    /// Runs before each review. No carrier is to blame for an outage, or for a pause of this node.
+    pub fn excuse_outage(&mut self, is_view_stalled: bool, now_us: u64) {
+        let is_stopped = is_view_stalled && now_us >= self.last_commit_us + MAX_COMMIT_GAP_US;
+        if self.has_lanes && (is_stopped || now_us >= self.backlog_reviewed_us + MIN_OUTAGE_US) {
+            self.last_outage_us = now_us;
         }
     }
 
@@ -100,7 +109,7 @@ impl Outbox {
             let has_queue = now_us < self.classes[class as usize].queued_until_us;
             let margin_us = smoothed_latency_us + OVERTAKING_MARGIN_US;
             for placement in placements {
-                let since_us = placement.0.max(self.timers_started_us);
+                let since_us = placement.0.max(self.timers_started_us).max(self.last_outage_us);
                 let is_overtaken = class == SizeClass::Small && *resolved_placement_us > since_us + margin_us;
                 let Some((entry @ Entry { state: State::Placed { clock_us, .. }, .. }, carrier)) =
                     self.find_placed(placement)

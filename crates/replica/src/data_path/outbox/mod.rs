@@ -10,6 +10,7 @@ mod checks;
 mod entries;
 mod handoff_limits;
 mod lateness;
+mod outage;
 mod overload;
 mod placement;
 mod routes;
@@ -27,6 +28,8 @@ use handoff_limits::{HandoffLimits, ResolvedHandoff};
 pub(crate) use lateness::QUEUED_TIMEOUT_US;
 use lateness::TIMEOUT_COUNT;
 use meridel_types::{BankId, ExecutedEntry, SignedBatch};
+pub(crate) use outage::MIN_OUTAGE_US;
+use outage::OutageAllowance;
 pub(crate) use overload::build_overload_error;
 pub(crate) use routes::Reliability;
 
@@ -72,6 +75,7 @@ pub(crate) struct Outbox {
     postponed: BTreeMap<EntryId, u64>,
     next_release_us: u64,
     abandoned: AbandonedBatches,
+    outage_allowance: OutageAllowance,
     has_lanes: bool,
     owns_lane: bool,
     fault_bound: usize,
@@ -88,6 +92,8 @@ pub(crate) struct Outbox {
     own_large_progress_us: u64,
     backlog_reviewed_us: u64,
     timers_started_us: u64,
+    /// No placement is late for its wait before then.
+    last_outage_us: u64,
     next_orphan_scan_us: u64,
 }
 
@@ -108,6 +114,7 @@ impl Outbox {
             postponed: BTreeMap::new(),
             next_release_us: u64::MAX,
             abandoned: AbandonedBatches::default(),
+            outage_allowance: OutageAllowance::default(),
             has_lanes: true,
             owns_lane: false,
             fault_bound: 0,
@@ -118,6 +125,7 @@ impl Outbox {
             own_large_progress_us: 0,
             backlog_reviewed_us: 0,
             timers_started_us: 0,
+            last_outage_us: 0,
             next_orphan_scan_us: 0,
         }
     }
@@ -277,6 +285,7 @@ impl Outbox {
         // Proofs and motions commit during a halt too.
         if batches.clone().next().is_some() {
             self.clock_us += MAX_COMMIT_GAP_US.min(gap_us);
+            self.outage_allowance.record_commit(self.find_unserved_since_us(), now_us);
         }
         for batch in batches.clone() {
             while self.entries.record_service(batch.debtor, now_us)

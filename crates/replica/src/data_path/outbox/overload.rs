@@ -9,6 +9,10 @@ use crate::SizeClass;
 /// By class: what the own bank may have open, and what any other may.
 const MAX_OWN_BYTES: [usize; 2] = [16 << 20, 6 << 20];
 pub(super) const MAX_OTHER_BYTES: [usize; 2] = [1 << 20, 1 << 20];
+/// On a fast ledger the own bank's small batches may reach this many times `load_bytes`, which holds an outage of a
+/// few seconds, up to about what the API lets its clients have open.
+const OWN_LOAD_FACTOR: usize = 32;
+const MAX_LOADED_OWN_BYTES: usize = 64 << 20;
 /// By class: a debtor's new batches are refused once its oldest has waited this long for a lane.
 const MAX_ADMISSION_WAIT_US: [u64; 2] = [250_000, 1_000_000];
 /// One that has never left this node is itself refused after this many times as long.
@@ -35,6 +39,17 @@ impl Outbox {
 
     fn is_overloaded(&self, batch: &SignedBatch) -> bool {
         self.classes[SizeClass::from_batch(batch) as usize].overloaded_until_us.contains_key(&batch.debtor)
+    }
+
+    /// Returns what the limits on the waits of `debtor` grow by. An outage excuses no overload that has preceded it.
+    fn get_outage_allowance_us(&self, class: SizeClass, debtor: BankId) -> u64 {
+        let is_overloaded = self.classes[class as usize].overloaded_until_us.contains_key(&debtor);
+        if is_overloaded { 0 } else { self.outage_allowance.get_us() }
+    }
+
+    fn is_backlog_overdue(&self, class: SizeClass, debtor: BankId) -> bool {
+        self.measure_backlog_age_us(class, debtor)
+            >= MAX_ADMISSION_WAIT_US[class as usize] + self.get_outage_allowance_us(class, debtor)
     }
 
     /// Returns how long `batch` has waited since `since_us`, which is `since_clock_us` on the clock of commits.
@@ -86,13 +101,22 @@ impl Outbox {
         // The refusal of one link would end the rest of its chain, and no other node could order it sooner.
         let is_link = || lacks_predecessor || self.has_successors(batch);
         self.is_within_byte_limit(bank, class, byte_count)
-            && (self.measure_backlog_age_us(class, bank) < MAX_ADMISSION_WAIT_US[class as usize] || is_link())
+            && (!self.is_backlog_overdue(class, bank) || is_link())
     }
 
     /// A large bank whose own node is down needs more than `MAX_OTHER_BYTES` at a high load.
     fn is_within_byte_limit(&self, bank: BankId, class: SizeClass, byte_count: usize) -> bool {
         let own_bytes = MAX_OWN_BYTES[class as usize];
-        byte_count < if bank == self.own_bank { own_bytes } else { MAX_OTHER_BYTES[class as usize] }
+        let loaded_bytes = match class {
+            SizeClass::Small => MAX_LOADED_OWN_BYTES.min(OWN_LOAD_FACTOR * self.load_bytes as usize),
+            SizeClass::Large => 0,
+        };
+        byte_count
+            < if bank == self.own_bank {
+                own_bytes.max(loaded_bytes)
+            } else {
+                MAX_OTHER_BYTES[class as usize]
+            }
             || (class == SizeClass::Small
                 && byte_count < own_bytes.min(self.load_bytes as usize)
                 && self.get_byte_count() < 2 * own_bytes)
@@ -103,15 +127,17 @@ impl Outbox {
     fn take_overdue_entries(&mut self, now_us: u64) -> Vec<EntryId> {
         let mut overdue = Vec::new();
         self.backlog_reviewed_us = now_us;
+        self.outage_allowance.review_backlog(!self.has_backlog(SizeClass::Small), now_us);
         for class in SizeClass::ALL {
             self.classes[class as usize].overloaded_until_us.retain(|_, until_us| now_us < *until_us);
-            let max_wait_us = MAX_WAIT_FACTOR * MAX_ADMISSION_WAIT_US[class as usize];
             for debtor in self.classes[class as usize].backlog.list_keys() {
-                if self.measure_backlog_age_us(class, debtor) >= MAX_ADMISSION_WAIT_US[class as usize] {
+                if self.is_backlog_overdue(class, debtor) {
                     self.classes[class as usize]
                         .overloaded_until_us
                         .insert(debtor, now_us + OVERLOAD_MEMORY_US);
                 }
+                let max_wait_us = MAX_WAIT_FACTOR * MAX_ADMISSION_WAIT_US[class as usize]
+                    + self.get_outage_allowance_us(class, debtor);
                 let mut kept = Vec::new();
                 while self.find_queue_wait_us(class, debtor).is_none_or(|(wait_us, _)| wait_us >= max_wait_us)
                 {

@@ -266,6 +266,7 @@ impl<S: Store> Replica<S> {
         let Some((encoded, executed)) = self.replay.finish_job(result)? else { return Ok(()) };
         self.log_entries(&encoded)?;
         self.store_certified_entries(conclude_entries(executed, self.chain.root.get_ledger())?)?;
+        self.replay.record_stored(self.chain.ledger.get_size());
         self.schedule_tick();
         Ok(())
     }

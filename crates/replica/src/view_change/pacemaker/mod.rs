@@ -183,6 +183,10 @@ impl Pacemaker {
         self.timers.is_awaiting_commit()
     }
 
+    pub fn measure_commit_wait_us(&self, now_us: u64) -> u64 {
+        self.timers.measure_commit_wait_us(now_us)
+    }
+
     /// Returns true if this view follows a failed one, or if a backoff remains.
     pub fn has_recent_failure(&self) -> bool {
         self.timers.has_recent_failure()
