@@ -167,7 +167,7 @@ impl Field {
 
     /// Splits each column into a high part, which is a multiple of the next limb's unit, and the rest.
     ///
-    /// A column is below 2^49.4 of those units, so `high` keeps its exponent. Its change in each step is thus exact,
+    /// A column is below 2^49.4 of those units, so `highs` keep their exponents. Their changes are thus exact,
     /// and so is the rest of each product, which is at most half a unit. Column 5 is below 2^45.6 units before the fold.
     #[inline(never)]
     #[target_feature(enable = "avx2,fma")]
@@ -175,19 +175,19 @@ impl Field {
         // Index 6 + i is limb i of `other`. Below that, limbs are folded.
         let factors =
             [map_limbs!(|INDEX| _mm256_mul_pd(other.0[INDEX], _mm256_set1_pd(FOLD_FACTOR))), other.0];
-        let columns = map_limbs!(|COLUMN| {
-            let bias = _mm256_set1_pd(get_rounding_bias(COLUMN + 1));
-            let mut high = bias;
-            let rests = map_limbs!(|INDEX| {
-                let (left, right) = (self.0[INDEX], factors.as_flattened()[6 + COLUMN - INDEX]);
-                let previous = high;
-                high = _mm256_fmadd_pd(left, right, previous);
-                _mm256_fmadd_pd(left, right, _mm256_sub_pd(previous, high))
+        let biases = map_limbs!(|COLUMN| _mm256_set1_pd(get_rounding_bias(COLUMN + 1)));
+        let (mut highs, mut rests) = (biases, [_mm256_setzero_pd(); 6]);
+        // The unknown count keeps the compiler from reordering the products, which would spill the columns.
+        for index in 0..std::hint::black_box(6).min(6) {
+            let (left, factors) = (self.0[index], &factors.as_flattened()[6 - index..][..6]);
+            let _ = map_limbs!(|COLUMN| {
+                let high = _mm256_fmadd_pd(left, factors[COLUMN], highs[COLUMN]);
+                let rest = _mm256_fmadd_pd(left, factors[COLUMN], _mm256_sub_pd(highs[COLUMN], high));
+                (highs[COLUMN], rests[COLUMN]) = (high, _mm256_add_pd(rests[COLUMN], rest));
             });
-            let add_three = |rests: &[__m256d]| _mm256_add_pd(_mm256_add_pd(rests[0], rests[1]), rests[2]);
-            (_mm256_add_pd(add_three(&rests[..3]), add_three(&rests[3..])), _mm256_sub_pd(high, bias))
-        });
-        Self(map_limbs!(|INDEX| add_carry(columns[INDEX].0, columns[(INDEX + 5) % 6].1, INDEX))).reduce()
+        }
+        let carries = map_limbs!(|COLUMN| _mm256_sub_pd(highs[COLUMN], biases[COLUMN]));
+        Self(map_limbs!(|INDEX| add_carry(rests[INDEX], carries[(INDEX + 5) % 6], INDEX))).reduce()
     }
 
     /// Takes the lanes that `mask` selects from `other`.
