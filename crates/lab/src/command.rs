@@ -273,8 +273,10 @@ pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
     let (history_path, drops_refused) = (history.as_deref(), workload.drop_refused);
     let workload = Workload::with_members(workload, cluster.get_genesis(), signer, members.paying_members)?;
     let workload = if debtors.is_some() { workload.with_whole_rate() } else { workload };
-    let (daily_bytes, client_counts) =
-        (workload.estimate_daily_bytes(duration_s.as_secs_f64()), workload.list_client_counts());
+    let (daily_bytes, client_counts) = (
+        workload.estimate_daily_bytes(duration_s.as_secs_f64()),
+        workload.list_client_counts(cluster.is_local),
+    );
     Run {
         target: &target,
         duration_us,

@@ -116,7 +116,7 @@ fn start_session(name: DrillName, options: &DrillOptions) -> Result<(Session, Co
     }
     let workload = Workload::new(workload, cluster.get_genesis(), signer)?;
     cluster.ensure_allowance(workload.estimate_daily_bytes(duration_s))?;
-    let client_counts = &workload.list_client_counts();
+    let client_counts = &workload.list_client_counts(cluster.is_local);
     let schedule = workload.into_schedule(duration_us, LOOKAHEAD_BYTES);
     let options = SessionOptions {
         client_counts,

@@ -28,6 +28,8 @@ const TRANSFER_BYTES: f64 = 45.0;
 const BURST_FACTOR: f64 = 2.0;
 /// The batches per second of one client. That is half of what its thread carries, so that a backlog drains.
 const CLIENT_RATE: f64 = 13_000.0;
+/// Beside saturated nodes, a thread gets a quarter of a core. See journal/bugs/starved-generator.md.
+const SHARED_CLIENT_RATE: f64 = CLIENT_RATE / 4.0;
 const MAX_CLIENT_COUNT: usize = 8;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -166,10 +168,12 @@ impl Workload {
     }
 
     /// Returns the number of clients that each bank needs, by index.
-    pub fn list_client_counts(&self) -> Vec<usize> {
+    /// If `is_local`, all nodes run on this machine.
+    pub fn list_client_counts(&self, is_local: bool) -> Vec<usize> {
+        let client_rate = if is_local { SHARED_CLIENT_RATE } else { CLIENT_RATE };
         let count_clients = |(bank, rate): (usize, f64)| {
             let rate = if self.debtors.contains(&bank) { rate } else { 0.0 };
-            ((rate / CLIENT_RATE).ceil() as usize).clamp(1, MAX_CLIENT_COUNT)
+            ((rate / client_rate).ceil() as usize).clamp(1, MAX_CLIENT_COUNT)
         };
         self.list_bank_rates().into_iter().enumerate().map(count_clients).collect()
     }
@@ -378,7 +382,11 @@ mod tests {
             ("lab --overload-rate 1000000 --repeated-uetr-share 0", MAX_CLIENT_COUNT, false),
         ] {
             let workload = build_workload(arguments, 0..8);
-            assert_eq!(workload.list_client_counts().into_iter().max(), Some(expected_count), "{arguments}");
+            assert_eq!(
+                workload.list_client_counts(false).into_iter().max(),
+                Some(expected_count),
+                "{arguments}"
+            );
             let daily_bytes = workload.estimate_daily_bytes(60.0);
             assert_eq!(daily_bytes <= meridel_ledger::DEFAULT_DAILY_BYTES, is_default_enough, "{arguments}");
         }
