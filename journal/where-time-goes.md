@@ -351,6 +351,11 @@ Do they beat 0.4.0 on 151 machines of 2 cores, under churn and with f frozen vot
 - 1,000 voters ran 33c0ae51. All 100,145 entries were answered, after 533 refusals that were repeated. The killed leader cost 1.3 s. **The exclusion stopped receipts for 3.2 s,** because the new epoch lost its first view; why was not traced.
   The cluster had also used 30 views to start. I lost the results of a first run, whose output was too large to copy.
 
+## Question 16
+
+The delay estimates have changed, and the scripts of these runs are now in [benchmarks/hosts](../benchmarks/README.md#many-hosts). At 150,000 single payments a second for 60 s, which stage waits, and what ends each view?
+That load needs about 140 cores, and its tail comes from the differences between hosts. So 0.5.0 and each change alternate on the same 31 machines of 8 cores.
+
 ## What stands in the way
 
 The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 3.4 times that, and p99 2.8 to 5.6 times in short runs and over 20 times in those of a minute.
