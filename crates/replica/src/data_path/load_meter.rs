@@ -37,7 +37,7 @@ pub(crate) struct LoadLimits {
     pub allowance_bytes: u64,
     /// The rate is beyond what the slowest supported links carry.
     pub are_links_fast: bool,
-    /// Multiplies the target delays of the credit and of a small lane's send window.
+    /// Multiplies the target delays of the credit, and of a small lane's send window and preference.
     pub delay_tolerance: u64,
     /// The send window of a small lane that has been idle, if that is above the usual one.
     pub idle_window_bytes: u64,

@@ -16,8 +16,10 @@ use crate::{
 
 /// A busy lane's advance is a third of what was proposed of it in about this time, so that it covers a round trip.
 const RECENT_US: u64 = 200_000;
-/// Bounds what the leader must send in place of a busy owner that withholds its lane.
+/// The greater of these bounds what the leader must send in place of a busy owner that withholds its lane: a fixed
+/// size, and what the other lanes together have recently had proposed in that time.
 const MAX_BUSY_OPTIMISTIC_BYTES: u64 = 64 << 10;
+const MAX_BUSY_OPTIMISTIC_US: u64 = 16_000;
 /// A lane is not prompt once its acknowledgments take this much longer than a round trip.
 const PROMPT_MARGIN_US: u64 = 40_000;
 const LATE_PENALTY_US: u64 = 250_000;
@@ -168,6 +170,7 @@ impl Cutter {
         &mut self,
         lanes: &Lanes,
         index: usize,
+        total_recent_bytes: u64,
         limits: &CutLimits,
         timing: &Timing,
     ) -> u64 {
@@ -182,8 +185,10 @@ impl Cutter {
         }
         match LaneId::from_index(index).class {
             SizeClass::Small if timing.now_us >= state.prompt_from_us => {
+                let recent_bytes = state.compute_recent_bytes(timing.now_us);
+                let load_bytes = (total_recent_bytes - recent_bytes) * MAX_BUSY_OPTIMISTIC_US / RECENT_US;
+                let busy_bytes = (recent_bytes / 3).min(load_bytes.max(MAX_BUSY_OPTIMISTIC_BYTES));
                 // A credit at its least shows full links, on which a pull only adds a copy.
-                let busy_bytes = MAX_BUSY_OPTIMISTIC_BYTES.min(state.compute_recent_bytes(timing.now_us) / 3);
                 quorum_end
                     + limits
                         .optimistic_bytes
@@ -230,13 +235,15 @@ impl Cutter {
                 .into_iter()
                 .for_each(|bytes| *bytes = bytes.saturating_sub(range.length));
         }
+        let total_recent_bytes: u64 =
+            self.states.iter().map(|state| state.compute_recent_bytes(timing.now_us)).sum();
         let mut candidates = Vec::new();
         for index in (self.first_index..self.states.len()).chain(0..self.first_index) {
             let lane = &lanes.lanes[index];
             if let Some(first) =
                 lane.list_records(lane.get_ordered_end()).next().filter(|_| budgets[index] > 0)
             {
-                let end = self.compute_proposable_end(lanes, index, limits, timing);
+                let end = self.compute_proposable_end(lanes, index, total_recent_bytes, limits, timing);
                 candidates.extend((first.end <= end).then_some((index, end)));
             }
         }

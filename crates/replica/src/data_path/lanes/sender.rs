@@ -70,8 +70,8 @@ pub(super) struct Sender {
     window: Window,
     /// The first size of `window`, unless the link has proven fast.
     initial_bytes: u64,
-    /// The queueing delay at which `window` stops growing, at the usual block interval.
-    target_queue_us: u64,
+    /// Multiplies the target delays of `window` and of `preference`.
+    delay_tolerance: u64,
     /// How much longer than another lane this one may be before its owner hands off.
     preference: Window,
     /// A quorum has received the lane up to here.
@@ -100,7 +100,7 @@ impl Sender {
             cursors: vec![Cursor::default(); quorums.voter_count],
             own_index,
             initial_bytes,
-            target_queue_us: TARGET_QUEUE_US[class as usize],
+            delay_tolerance: 1,
             window: Window::new(min_bytes, initial_bytes, quorums.compute_max_credit_bytes(0))
                 .with_ramp(class == SizeClass::Small),
             preference: Window::new(MIN_WINDOW_BYTES, MIN_WINDOW_BYTES, quorums.compute_max_credit_bytes(0))
@@ -156,7 +156,7 @@ impl Sender {
         self.window.set_max(limits.max_credit_bytes);
         if self.class == SizeClass::Small {
             self.window.set_initial(self.initial_bytes.max(limits.idle_window_bytes));
-            self.target_queue_us = limits.delay_tolerance * TARGET_QUEUE_US[self.class as usize];
+            self.delay_tolerance = limits.delay_tolerance;
         }
         self.window.set_jitter_tolerance(limits.are_links_fast);
         self.preference.set_max(limits.max_credit_bytes);
@@ -174,10 +174,11 @@ impl Sender {
         if 2 * self.referenced.count_direct_bytes(counted_end, self.get_end()) >= self.window.get_size() {
             self.window.allow_growth(acknowledged_bytes);
         }
+        let target_queue_us = self.delay_tolerance * TARGET_QUEUE_US[self.class as usize];
         // No status may leave while the lanes wait for each other, so only its late acknowledgment shows a burst.
         let timely_us = timing.round_trip_us
             + ACKNOWLEDGMENT_INTERVAL_COUNT * interval_us
-            + self.target_queue_us
+            + target_queue_us
             + TURN_DELAY_COUNT * timing.turn_delay_us;
         if self
             .full_since_us
@@ -207,10 +208,10 @@ impl Sender {
             timing.now_us,
             timing.round_trip_us,
             timing.outbound_queue_us,
-            PREFERENCE_QUEUE_US,
+            self.delay_tolerance * PREFERENCE_QUEUE_US,
         );
         // A packet leaves once in each block interval, and its own bytes are no standing queue.
-        let target_us = self.target_queue_us * interval_us.max(USUAL_INTERVAL_US) / USUAL_INTERVAL_US;
+        let target_us = target_queue_us * interval_us.max(USUAL_INTERVAL_US) / USUAL_INTERVAL_US;
         // A status waits for a turn of both processors, which no smaller window shortens.
         let queue_us = timing.outbound_queue_us.saturating_sub(TURN_DELAY_COUNT * timing.turn_delay_us);
         self.window.adjust(timing.now_us, timing.round_trip_us, queue_us, target_us);

@@ -2,7 +2,10 @@ use meridel_ledger::BatchRecords;
 use meridel_types::{Item, encode, testing::TEST_TIME_MS};
 
 use super::*;
-use crate::{LaneData, data_path::component_tests::support::*};
+use crate::{
+    LaneData,
+    data_path::{component_tests::support::*, load_meter::LoadMeter},
+};
 
 const OWNER: usize = 0;
 const LEADER: usize = 1;
@@ -513,6 +516,30 @@ fn skipped_successors_can_be_named_again_until_they_expire() {
 }
 
 /// Busy processors or a longer route cause such a delay on an empty link.
+#[test]
+fn an_owner_prefers_its_lane_under_the_delays_of_stalling_hosts_only_at_a_high_rate() {
+    // The ledger's MB a second, the median queue, and whether the owner comes to prefer its lane.
+    for (bytes_per_us, outbound_queue_us, expected) in
+        [(1, 1_000, true), (1, 6_000, false), (25, 6_000, true), (25, 13_000, false)]
+    {
+        let mut owner = build_lanes(OWNER);
+        owner.set_limits(&LoadMeter::default().with_min_rate(bytes_per_us).compute_limits(QUORUMS));
+        for step in 1..20 {
+            let now_us = step * 20_000;
+            owner.append_batch(build_batch(0, &step.to_string(), 150), now_us);
+            let lane = get_lane(&owner, SizeClass::Small);
+            let status = build_status(lane.get_received_end(), 0, 0);
+            for voter in 1..4 {
+                count_sent_bytes(&mut owner, voter, now_us);
+                owner.record_status(voter, &status, now_us);
+            }
+            let timing = Timing { outbound_queue_us, timeout_us: 1_000_000, ..build_timing(now_us) };
+            owner.update_window(10_000, &timing);
+        }
+        assert_eq!(owner.get_preferred_bytes() > 0, expected, "{bytes_per_us} MB/s, {outbound_queue_us} us");
+    }
+}
+
 #[test]
 fn a_lasting_delay_leaves_each_lane_of_four_voters_a_window_of_several_packets() {
     let quorums = super::Quorums { voter_count: 4, quorum: 3, fault_bound: 1 };
