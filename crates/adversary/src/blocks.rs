@@ -42,8 +42,7 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::Fragment(_)
         | Message::Site(_)
         | Message::LinkProbe(_)
-        | Message::UtilizationRequest
-        | Message::Utilization { .. }
+        | Message::JobLatency { .. }
         | Message::Staging(_)
         | Message::Status(_)
         | Message::LaneData(_)

@@ -374,8 +374,7 @@ impl ExtremeValues {
                     inventory.offered.push(self.context.chain_id);
                 }
             }
-            Message::UtilizationRequest => {}
-            Message::Utilization { percent } => *percent = u8::MAX,
+            Message::JobLatency { latency_ms } => *latency_ms = u8::MAX,
             Message::LinkProbe(probe) => match Arc::make_mut(probe) {
                 LinkProbe::Request { sent_us, .. } => self.mutate_fields(&mut [sent_us]),
                 LinkProbe::Reply { sent_us, received_us } => self.mutate_fields(&mut [sent_us, received_us]),

@@ -180,7 +180,6 @@ pub(crate) struct ViewState {
     pub started_us: u64,
     pub waits: WaitMonitor,
     pub proposer: Proposer,
-    pub speeds: crate::execution::SpeedComparison,
     /// The last prepare vote that only the leader has seen.
     pub unpublished_vote: Option<Vote>,
     pub block_budget: BlockBudget,
@@ -207,7 +206,6 @@ impl ViewState {
             started_us: now_us,
             waits: WaitMonitor::default(),
             proposer: Proposer::default(),
-            speeds: Default::default(),
             unpublished_vote: None,
             block_budget: BlockBudget::default(),
             follows_timely_view: false,

@@ -181,7 +181,7 @@ pub fn describe_message(message: &Message) -> String {
             abbreviate(response.hash),
             join(&response.ranges, |(range, _)| describe_range(range))
         ),
-        Message::UtilizationRequest | Message::Utilization { .. } => format!("{message:?}"),
+        Message::JobLatency { .. } => format!("{message:?}"),
         Message::LinkProbe(_) => format!("LinkProbe of {} bytes", message.compute_encoded_length()),
         Message::Aggregate(_)
         | Message::Complaint { .. }

@@ -194,8 +194,8 @@ impl<R: Rng> Generator<'_, R> {
             21 | 22 => Template::Forward { work, bytes, is_overdue: self.0.random() },
             23..=25 => Template::Handoff { work, bytes },
             30 => Template::LeaderReport { view_offset },
-            31 => Template::UtilizationRequest,
-            32 => Template::Utilization { percent: self.0.random() },
+            31 => Template::JobLatency { latency_ms: 0 },
+            32 => Template::JobLatency { latency_ms: self.0.random() },
             33 => Template::LinkProbe { bytes },
             _ => Template::LaneData {
                 work,

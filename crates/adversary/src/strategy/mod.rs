@@ -297,10 +297,9 @@ pub enum Template {
     LeaderReport {
         view_offset: i16,
     },
-    UtilizationRequest,
-    /// A claim about the member's executor, which may make a saturated leader resign.
-    Utilization {
-        percent: u8,
+    /// A claim about the member's jobs, which may make a slower leader resign.
+    JobLatency {
+        latency_ms: u8,
     },
     /// A request for a reply, with `bytes` of padding.
     LinkProbe {
@@ -373,7 +372,7 @@ pub enum Claim {
 }
 
 /// A message in a relay request has the kind of its content, and also the kind `Relay`.
-/// A cut also has the kind `Proposal`, and a probe or a utilization the kind `Status`.
+/// A cut also has the kind `Proposal`, and a probe or a job latency the kind `Status`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::VariantArray)]
 #[serde(rename_all = "snake_case")]
 #[derive(strum::IntoStaticStr)]
@@ -418,7 +417,7 @@ pub enum MessageKind {
     HealthReport,
     Staging,
     LinkProbe,
-    Utilization,
+    JobLatency,
 }
 
 impl MessageKind {
@@ -453,7 +452,7 @@ impl MessageKind {
             Message::Cut(_) | Message::CutPreview(_) => Self::Cut,
             Message::Status(_) => Self::Status,
             Message::LinkProbe(_) => Self::LinkProbe,
-            Message::UtilizationRequest | Message::Utilization { .. } => Self::Utilization,
+            Message::JobLatency { .. } => Self::JobLatency,
             Message::LaneData(_) | Message::LaneReference(_) | Message::Chunks(_) => Self::LaneData,
             Message::Acknowledgments(_) | Message::ChunkRequest(_) => Self::Acknowledgments,
             Message::Handoff { .. } => Self::Handoff,
@@ -470,10 +469,7 @@ impl MessageKind {
         match (self, message) {
             (Self::Any, _)
             | (Self::Proposal, Message::Cut(_))
-            | (
-                Self::Status,
-                Message::LinkProbe(_) | Message::UtilizationRequest | Message::Utilization { .. },
-            )
+            | (Self::Status, Message::LinkProbe(_) | Message::JobLatency { .. })
             | (Self::Relay, Message::Relay(_))
             | (Self::Forward, Message::Forward { .. }) => true,
             _ => self == Self::from_message(message),

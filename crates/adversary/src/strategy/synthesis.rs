@@ -192,8 +192,7 @@ impl Synthesizer {
             Template::LeaderReport { view_offset } => {
                 Message::LeaderReport { epoch, view: get_view(view_offset) }
             }
-            Template::UtilizationRequest => Message::UtilizationRequest,
-            Template::Utilization { percent } => Message::Utilization { percent },
+            Template::JobLatency { latency_ms } => Message::JobLatency { latency_ms },
             Template::LinkProbe { bytes } => {
                 let request =
                     LinkProbe::Request { sent_us: now.monotonic_us, padding: vec![0; bytes as usize] };

@@ -12,7 +12,7 @@ use meridel_types::Header;
 
 use super::{
     job::{AssembledBlock, BlockInput, ExecutionJob, ExecutionResult, JobState},
-    utilization::Utilization,
+    throughput::Throughput,
 };
 use crate::{
     Cut, CutPreview, StoreError,
@@ -67,7 +67,7 @@ struct QueuedJob {
 pub(crate) struct Executor {
     /// The oldest first. Each executes a child of the block of the one before it.
     jobs: VecDeque<QueuedJob>,
-    utilization: Utilization,
+    throughput: Throughput,
 }
 
 impl Executor {
@@ -75,18 +75,19 @@ impl Executor {
         !self.jobs.is_empty()
     }
 
-    /// Runs whenever [`Self::is_busy`] may have changed. Returns true if a window of the measurement has ended.
-    pub fn update_utilization(&mut self, now_us: u64) -> bool {
-        self.utilization.record_state(self.is_busy(), now_us)
+    /// Runs for each job that goes to another thread.
+    pub fn record_start(&mut self, now_us: u64) {
+        self.throughput.record_start(now_us);
     }
 
-    pub fn get_utilization_percent(&self) -> u8 {
-        self.utilization.get_percent()
+    /// Runs before [`Self::finish_job`]. Returns the time since the job's issue, unless it has run inline.
+    pub fn measure_job_us(&mut self, result: &ExecutionResult, now_us: u64) -> Option<u64> {
+        self.throughput.record_result(result.input.count_bytes(), now_us)
     }
 
-    /// See [`Utilization::get_bytes_per_ms`].
+    /// See [`Throughput::get_bytes_per_ms`].
     pub fn get_bytes_per_ms(&self) -> Option<u64> {
-        self.utilization.get_bytes_per_ms()
+        self.throughput.get_bytes_per_ms()
     }
 
     /// Returns the cut that the next result is for.
@@ -153,7 +154,6 @@ impl Executor {
         let Some(QueuedJob { parent_key, purpose, has_valid_inputs, .. }) = self.jobs.pop_front() else {
             return Ok(None);
         };
-        self.utilization.record_result(result.input.count_bytes());
         let is_needed = match &purpose {
             JobPurpose::OwnBlock { slot, .. } => context.slot == Some(*slot),
             JobPurpose::Cut { .. } => context.is_cut_pending,

@@ -2,19 +2,20 @@
 
 mod executor;
 mod job;
+mod job_latency;
 mod previews;
 mod routing;
 #[cfg(test)]
 mod tests;
-mod utilization;
+mod throughput;
 
 pub(crate) use executor::{Executor, JobContext, JobOutcome, JobPurpose, ProposalSlot};
 pub(crate) use job::{AssembledBlock, BlockInput};
 pub use job::{ExecutionJob, ExecutionResult};
+pub(crate) use job_latency::JobLatency;
 use meridel_ledger::{ExecutedBlock, Execution, Ledger};
 use meridel_types::{BatchPart, Entry, Item, LedgerCommitment};
 pub(crate) use previews::Previews;
-pub(crate) use utilization::SpeedComparison;
 
 use crate::{
     BranchIndex, DuplicateTable, Fallible, FatalError, Proposal, TableReader,

@@ -25,35 +25,25 @@ impl<S: Store> Replica<S> {
             return self.finish_execution(result);
         }
         self.count_event("execution_jobs");
-        self.update_utilization();
+        self.executor.record_start(self.now.monotonic_us);
         self.outputs.push(Output::Execute(TableJob::Block(job).into()));
         Ok(true)
     }
 
-    fn update_utilization(&mut self) {
-        if self.executor.update_utilization(self.now.monotonic_us)
-            && self.is_leader()
-            && self.view.speeds.record_window(self.executor.get_utilization_percent())
+    fn measure_job_latency(&mut self, result: &ExecutionResult) {
+        let (now_us, voters) = (self.now.monotonic_us, &self.epoch.other_voters);
+        if let Some(duration_us) = self.executor.measure_job_us(result, now_us)
+            && let Some(latency_ms) = self.job_latency.record_execution(duration_us, voters, now_us)
         {
-            self.send_to_voters(Message::UtilizationRequest);
+            let (voters, spacing_us) = (voters.clone(), self.compute_spacing_us());
+            voters.iter().for_each(|bank| self.packets.schedule_packet(*bank, now_us + spacing_us));
+            self.packets.hold_message(voters, Message::JobLatency { latency_ms });
         }
     }
 
-    pub(crate) fn handle_utilization_request(&mut self, sender: BankId) {
-        if sender == self.view.leader && self.is_following() {
-            self.update_utilization();
-            self.send_to(sender, Message::Utilization { percent: self.executor.get_utilization_percent() });
-        }
-    }
-
-    pub(crate) fn handle_utilization(&mut self, sender: BankId, percent: u8) {
-        let (voters, was_slow) = (&self.epoch.other_voters, self.view.speeds.is_leader_slow());
-        if voters.contains(&sender) {
-            let voter_count = voters.len();
-            self.view.speeds.record_report(sender, percent, voter_count);
-        }
-        if !was_slow && self.view.speeds.is_leader_slow() {
-            self.count_event("slow_leader_resignations");
+    pub(crate) fn handle_job_latency(&mut self, sender: BankId, latency_ms: u8) {
+        if self.epoch.is_voter(sender) {
+            self.job_latency.record_report(sender, latency_ms, self.now.monotonic_us);
         }
     }
 
@@ -67,14 +57,13 @@ impl<S: Store> Replica<S> {
 
     /// Returns false if the result is stale, or the signer refuses the leader's block.
     pub(crate) fn finish_execution(&mut self, result: ExecutionResult) -> Fallible<bool> {
+        self.measure_job_latency(&result);
         let is_cut_pending = self
             .executor
             .find_oldest_cut()
             .is_some_and(|(key, cut)| self.pulls.has_cut(key) && cut.can_attach(&self.chain));
         let context = JobContext { chain: &self.chain, slot: self.find_proposal_slot(), is_cut_pending };
-        let outcome = self.executor.finish_job(result, &context)?;
-        self.update_utilization();
-        match outcome {
+        match self.executor.finish_job(result, &context)? {
             Some(JobOutcome::Current(JobPurpose::OwnBlock { slot, started_us }, input, block)) => {
                 self.finish_own_block(slot.parent_key, started_us, input, *block)
             }

@@ -387,11 +387,9 @@ pub enum Message {
     ChunkRequest(ChunkRequest),
     Chunks(Arc<Chunks>),
     LinkProbe(Arc<LinkProbe>),
-    /// From a leader whose executor is saturated.
-    UtilizationRequest,
-    /// The share of time in which the sender's executor is busy.
-    Utilization {
-        percent: u8,
+    /// How long the sender's verification and execution have recently taken.
+    JobLatency {
+        latency_ms: u8,
     },
 }
 

@@ -66,7 +66,7 @@ impl<S: Store> Replica<S> {
             has_pending_block: self.chain.find_oldest_block(view).is_some(),
             is_following: self.is_following(),
             can_lead: self.view.can_lead(&self.epoch, &self.chain),
-            is_slow_leader: self.view.speeds.is_leader_slow(),
+            is_slow_leader: self.is_slow_leader(),
             has_timed_out: self.epoch.signer.has_timed_out(),
             has_waiting_work: self.has_waiting_work(),
             base_timeout_us: self.compute_base_timeout_us(),
@@ -79,6 +79,10 @@ impl<S: Store> Replica<S> {
             resend_interval_us: self.epoch.compute_resend_interval_us(),
             term_us: 1000 * self.config.settings.leader_term_ms,
         }
+    }
+
+    fn is_slow_leader(&self) -> bool {
+        self.is_leader() && self.job_latency.is_slow(self.now.monotonic_us)
     }
 
     fn measure_delays(&self) -> Delays {
@@ -282,6 +286,7 @@ impl<S: Store> Replica<S> {
                     let (cause, timeout_us) = (cause.get_description(), self.compute_base_timeout_us());
                     tracing::info!(view, leader = %self.view.leader, cause, timeout_us, "asking for a new leader");
                     self.add_to_counter("handovers", is_handover.into());
+                    self.add_to_counter("slow_leader_resignations", self.is_slow_leader().into());
                 }
                 self.send_to_voters(Message::Complaint { epoch, through_view });
                 self.due.view_review = true;

@@ -154,8 +154,7 @@ impl Checker {
             | Message::RepairRequest(_)
             | Message::RepairResponse { .. }
             | Message::LinkProbe(_)
-            | Message::UtilizationRequest
-            | Message::Utilization { .. }
+            | Message::JobLatency { .. }
             | Message::HealthReport { .. } => {}
         }
     }
@@ -276,8 +275,7 @@ impl Checker {
             | Message::RepairRequest(_)
             | Message::RepairResponse { .. }
             | Message::LinkProbe(_)
-            | Message::UtilizationRequest
-            | Message::Utilization { .. }
+            | Message::JobLatency { .. }
             | Message::HealthReport { .. } => {}
         }
         Ok(None)

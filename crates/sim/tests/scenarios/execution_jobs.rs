@@ -241,6 +241,53 @@ fn no_leader_resigns_if_all_voters_execute_slowly() -> TestResult {
     Ok(())
 }
 
+/// Its executor is idle for most of the time, but each batch waits for it.
+#[test]
+fn a_slow_leader_resigns_although_it_keeps_up_with_the_load() -> TestResult {
+    let options = LoadOptions {
+        voter_count: 7,
+        link_mbit_s: None,
+        batches_per_s: 15,
+        duration_s: 4,
+        ..LoadOptions::default()
+    };
+    let mut cluster = options.build_cluster();
+    (0..7).for_each(|node| cluster.enable_execution_jobs(node, 1, MILLISECOND_US));
+    cluster.start_and_warm_up()?;
+    cluster.enable_execution_jobs(cluster.get_leader(), 1, 35 * MILLISECOND_US);
+    let report = cluster.run_load(&options, |_, _| Ok(()))?;
+    assert_eq!(
+        (cluster.sum_counter("slow_leader_resignations"), report.view_change_count),
+        (1, 1),
+        "{report}"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_slow_voter_passes_its_turn_without_ordering_a_block() -> TestResult {
+    let options = LoadOptions {
+        voter_count: 7,
+        link_mbit_s: None,
+        batches_per_s: 1_000,
+        duration_s: 3,
+        ..LoadOptions::default()
+    };
+    let mut config = options.build_config();
+    config.settings.leader_term_ms = 2_000;
+    let mut cluster = options.build_cluster_from(config);
+    (0..7).for_each(|node| cluster.enable_execution_jobs(node, 1, MILLISECOND_US));
+    cluster.start_and_warm_up()?;
+    let view = cluster.find_status(0).expect("the node runs").view;
+    let [slow_node, next_leader] = [1, 2].map(|offset| find_view_leader(7, 1, view + offset));
+    cluster.enable_execution_jobs(slow_node, 1, 30 * MILLISECOND_US);
+    let report = cluster.run_load(&options, |_, _| Ok(()))?;
+    let counters = cluster.find_status(slow_node).expect("the node runs").counters;
+    let counts = ["slow_leader_resignations", "proposed_blocks"].map(|name| counters.get(name).copied());
+    assert_eq!((counts, cluster.get_leader()), ([Some(1), None], next_leader), "{report}");
+    Ok(())
+}
+
 /// The slow leader leaves a backlog that takes each voter longer to execute than work may wait.
 #[test]
 fn the_successor_of_a_slow_leader_keeps_its_view_under_the_backlog() -> TestResult {

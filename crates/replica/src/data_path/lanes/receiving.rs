@@ -66,7 +66,12 @@ impl Lanes {
                 continue;
             };
             if byte_count + bytes.len() > TARGET_JOB_BYTES {
-                jobs.push(VerificationJob { ledger: ledger.clone(), key_hasher: None, slices: Vec::new() });
+                jobs.push(VerificationJob {
+                    ledger: ledger.clone(),
+                    key_hasher: None,
+                    issued_us: None,
+                    slices: Vec::new(),
+                });
                 byte_count = 0;
             }
             byte_count += bytes.len();

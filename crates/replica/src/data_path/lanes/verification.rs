@@ -23,6 +23,8 @@ pub(super) struct Slice<T> {
 pub struct VerificationJob {
     pub(super) ledger: Ledger,
     pub(crate) key_hasher: Option<TableKeyHasher>,
+    /// When the job went to the driver. `None` if it runs inline.
+    pub(crate) issued_us: Option<u64>,
     /// The lane's hash before each slice, and its bytes.
     pub(super) slices: Vec<Slice<(Hash, Vec<u8>)>>,
 }
@@ -30,6 +32,7 @@ pub struct VerificationJob {
 #[derive(Debug)]
 pub struct VerificationResult {
     pub(super) epoch: u64,
+    pub(crate) issued_us: Option<u64>,
     /// The batches up to the first invalid one, each with the lane's hash after it.
     pub(super) slices: Vec<Slice<Vec<(SignedBatch, Hash)>>>,
 }
@@ -157,7 +160,11 @@ impl VerificationJob {
             }
             slices.push(Slice { lane, generation, content: batches });
         }
-        VerificationResult { epoch: self.ledger.get_membership().get_epoch(), slices }
+        VerificationResult {
+            issued_us: self.issued_us,
+            epoch: self.ledger.get_membership().get_epoch(),
+            slices,
+        }
     }
 }
 
@@ -202,7 +209,8 @@ mod tests {
                     Slice { lane, generation: 0, content: (Hash::ZERO, frames.concat()) }
                 };
                 let slices = vec![build_slice(0, valid_count), build_slice(1, BATCH_COUNT)];
-                let job = VerificationJob { ledger: ledger.clone(), key_hasher: None, slices };
+                let job =
+                    VerificationJob { ledger: ledger.clone(), key_hasher: None, issued_us: None, slices };
                 let mut results = vec![job.clone().run()];
                 for part_length in [1, 2, 3, BATCH_COUNT + 1, 100] {
                     let mut parts = job.clone().split(part_length);

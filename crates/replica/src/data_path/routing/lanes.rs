@@ -189,16 +189,20 @@ impl<S: Store> Replica<S> {
         jobs.iter_mut().for_each(|job| job.key_hasher = self.storage.get_table().get_key_hasher());
         let is_inline = !self.config.settings.is_loaded
             && jobs.iter().map(|job| job.count_bytes()).sum::<usize>() <= MAX_INLINE_JOB_BYTES;
-        for job in jobs {
+        for mut job in jobs {
             if is_inline {
                 self.finish_verification(job.run())
             } else {
+                job.issued_us = Some(self.now.monotonic_us);
                 self.outputs.push(Output::Verify(Job::Lanes(job).into()))
             }
         }
     }
 
     pub(crate) fn finish_verification(&mut self, result: VerificationResult) {
+        if let Some(issued_us) = result.issued_us {
+            self.job_latency.record_verification(self.now.monotonic_us - issued_us);
+        }
         for (owner, byte_count) in self.lanes.finish_job(result, self.now.monotonic_us) {
             self.count_event("invalid_lane_data");
             let cost_bytes = (byte_count + REJECTION_COST_BYTES) as usize;
