@@ -3,6 +3,7 @@
 mod checkpoints;
 mod commit_counter;
 mod opening;
+mod pipeline;
 mod syncer;
 #[cfg(test)]
 mod tests;
@@ -18,7 +19,7 @@ use anyhow::{Context, Result};
 use meridel_types::{Error, ErrorCode};
 use tokio::sync::{oneshot, watch};
 
-pub(super) use self::{commit_counter::CommitCounter, opening::DAMAGE_SETTINGS};
+pub(super) use self::{commit_counter::CommitCounter, opening::DAMAGE_SETTINGS, pipeline::OperationPipeline};
 use self::{
     opening::{ConversionRefusal, open_files},
     worker::Worker,
