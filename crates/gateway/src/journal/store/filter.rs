@@ -42,7 +42,7 @@ impl KeyHash {
         Self(XxHash3_64::oneshot(bytes))
     }
 
-    fn select_line(self, line_count: u64) -> u64 {
+    pub fn select_line(self, line_count: u64) -> u64 {
         ((u128::from(self.0) * u128::from(line_count)) >> 64) as u64
     }
 

@@ -18,8 +18,8 @@ use super::{
     entry::Kind,
     memtable::Memtable,
     run::{Pointer, Run},
+    run_set::may_contain,
     run_writer::{NewRun, NewValue, RunWriter, SeparatingWriter, ValueBlock, is_separable},
-    tree::may_contain,
 };
 
 /// The number of runs of one level that a merge combines. Each key is rewritten once for each level.

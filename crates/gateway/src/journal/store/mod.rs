@@ -14,6 +14,7 @@ mod log;
 mod memtable;
 mod merge;
 mod run;
+mod run_set;
 mod run_writer;
 #[cfg(test)]
 mod tests;
@@ -169,7 +170,8 @@ impl Store {
         let mut writer = SeparatingWriter::new(self.create_writer()?, record_count >= FLUSHED_RECORD_COUNT);
         write(&mut writer)?;
         let level = (record_count / FLUSHED_RECORD_COUNT).max(1).ilog(FANOUT as u64) as u8;
-        self.tree.runs.push(Arc::new(writer.finish_run(level)?.run));
+        let end = self.tree.runs.len();
+        self.tree.runs.replace_runs(end..end, writer.finish_run(level)?.run);
         self.write_manifest(connection, None)
     }
 
@@ -351,7 +353,7 @@ impl Store {
             };
             let input_ids = self.tree.runs[plan.inputs.clone()].iter().map(|run| run.name.id).collect();
             let (runs, writer, min_bytes) =
-                (self.tree.runs.clone(), self.create_writer()?, self.limits.min_value_file_bytes);
+                (self.tree.runs.to_vec(), self.create_writer()?, self.limits.min_value_file_bytes);
             let merge =
                 move |is_cancelled: &AtomicBool| merge_runs(&runs, plan, writer, min_bytes, is_cancelled);
             let job = Job::start("journal-merge", &self.wake, merge)?;
@@ -382,7 +384,7 @@ impl Store {
         };
         let runs = &mut self.tree.runs;
         let start = runs.iter().position(|run| input_ids.contains(&run.name.id)).unwrap_or(runs.len());
-        self.replaced_runs.extend(runs.splice(start..start + input_ids.len(), [Arc::new(run)]));
+        self.replaced_runs.extend(runs.replace_runs(start..start + input_ids.len(), run));
         if !input_ids.is_empty() {
             self.needs_sweep.store(true, Ordering::Relaxed);
         }

@@ -125,6 +125,10 @@ impl Run {
         self.footer.sections.get(usize::from(self.section_indexes[usize::from(table)]))
     }
 
+    pub fn find_last_key(&self, table: u8) -> Option<&[u8]> {
+        Some(&self.find_section(table)?.index_blocks.last()?.0)
+    }
+
     /// See [`Filter::find_line`].
     pub fn find_filter_line(&self, table: u8, hash: KeyHash) -> Option<&Line> {
         self.filters.get(usize::from(self.section_indexes[usize::from(table)]))?.find_line(hash)

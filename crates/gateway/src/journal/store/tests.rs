@@ -160,7 +160,7 @@ fn store_agrees_with_a_map_through_crashes_and_a_second_process() {
         }
         process.commit_transaction();
         committed = expected;
-        for run in &process.store.tree.runs {
+        for run in process.store.tree.runs.iter() {
             max_level = max_level.max(run.name.level);
             max_value_file_count = max_value_file_count.max(run.footer.value_files.len());
         }
@@ -169,6 +169,36 @@ fn store_agrees_with_a_map_through_crashes_and_a_second_process() {
         max_level >= 2 && max_value_file_count > 2,
         "{max_level} levels, {max_value_file_count} value files"
     );
+}
+
+#[test]
+fn only_the_first_search_for_an_absent_random_key_visits_the_runs() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut process, mut expected) = (Process::create(&directory.path().join("journal")), Map::new());
+    let mut write_run = |process: &mut Process, keys: &[Vec<u8>]| {
+        keys.iter().for_each(|key| process.set_value(&mut expected, key.clone(), Some(vec![1; 30])));
+        process.store.start_flush(&process.connection).unwrap();
+        process.store.finish_job(&process.connection, 0).unwrap();
+    };
+    // Returns whether the key has a value, and the number of runs that the search has visited.
+    let search_key = |process: &Process, key: &[u8]| {
+        run_set::VISITED_RUN_COUNT.set(0);
+        let value = process.store.find_value(&process.connection, key, |_| Ok(())).unwrap();
+        (value.is_some(), run_set::VISITED_RUN_COUNT.get())
+    };
+    let build_random_key = |byte| Table::Settlements.build_key(&[&[byte; 16]]);
+    let build_ascending_key = |number: u8| Table::Pending.build_number_key(number.into(), &[]);
+    process.begin_transaction().unwrap();
+    for number in 1..=20 {
+        write_run(&mut process, &[build_random_key(number), build_ascending_key(number)]);
+    }
+    let (absent_key, key_of_empty_table) = (build_random_key(0), Table::MinCheckSize.build_key(&[]));
+    let keys = [&absent_key, &absent_key, &build_ascending_key(21), &key_of_empty_table];
+    assert_eq!(keys.map(|key| search_key(&process, key)), [(false, 20), (false, 0), (false, 0), (false, 0)]);
+    // The second run replaces the frozen memtable, so only a run has the keys.
+    write_run(&mut process, &keys.map(Vec::clone));
+    write_run(&mut process, &[build_random_key(21)]);
+    assert_eq!(keys.map(|key| search_key(&process, key).0), [true; 4]);
 }
 
 #[test]

@@ -12,21 +12,19 @@ use super::{
     filter::KeyHash,
     memtable::Memtable,
     run::Run,
+    run_set::RunSet,
 };
 use crate::journal::keys::{find_search_key, get_search_key, is_hashed};
 
 const CACHE_BYTES: usize = 64 << 20;
 /// A scan that starts with this many tombstones remembers them.
 const MIN_SKIPPED_COUNT: usize = if cfg!(test) { 2 } else { 32 };
-/// The filters of further runs are read one by one.
-const PROBED_RUN_COUNT: usize = if cfg!(test) { 4 } else { 32 };
 
 pub struct Tree {
     pub active: Memtable,
     /// The memtable before `active`. It stays after its run is written, since it has the payments in flight.
     pub frozen: Arc<Memtable>,
-    /// The oldest first.
-    pub runs: Vec<Arc<Run>>,
+    pub runs: RunSet,
     cache: BlockCache,
     /// By table: keys of which none has a value. Pruning would otherwise scan all its earlier tombstones.
     empty_ranges: Vec<Option<Range<Key>>>,
@@ -35,7 +33,13 @@ pub struct Tree {
 impl Tree {
     pub fn new(runs: Vec<Arc<Run>>) -> Self {
         let (cache, empty_ranges) = (BlockCache::new(CACHE_BYTES), vec![None; 256]);
-        Self { active: Memtable::default(), frozen: Arc::default(), runs, cache, empty_ranges }
+        Self {
+            active: Memtable::default(),
+            frozen: Arc::default(),
+            runs: RunSet::new(runs),
+            cache,
+            empty_ranges,
+        }
     }
 
     /// Passes the value of `key` to `visit`, if it has one.
@@ -46,7 +50,7 @@ impl Tree {
                 return Ok(value.map(visit));
             }
         }
-        for run in select_runs(&self.runs, key, Some(hash))? {
+        for run in self.runs.select_runs(key, Some(hash))? {
             if let Some(cursor) = run.seek(key, &self.cache)?.filter(|cursor| cursor.get_key() == key) {
                 return Ok(cursor.read_value()?.map(|value| visit(&value)));
             }
@@ -102,7 +106,7 @@ impl Tree {
         hash: Option<KeyHash>,
         visit: impl FnMut(&LayerCursor) -> Result<bool>,
     ) -> Result<()> {
-        let (runs, mut cursors) = (select_runs(&self.runs, start, hash)?, SmallVec::new());
+        let (runs, mut cursors) = (self.runs.select_runs(start, hash)?, SmallVec::new());
         for memtable in [&self.active, &self.frozen] {
             if let Some(cursor) = memtable.list_entries(start, hash).and_then(LayerCursor::from_entries) {
                 cursors.push(cursor);
@@ -128,14 +132,14 @@ impl Tree {
         let hash = KeyHash::new(get_search_key(key));
         if is_hashed(key) {
             let is_in_memory = self.active.has_hash(key[0], hash) || self.frozen.has_hash(key[0], hash);
-            if is_in_memory || may_contain(&self.runs, key)? {
+            if is_in_memory || !self.runs.select_runs(key, Some(hash))?.is_empty() {
                 self.active.insert_value(key, None);
             }
             return Ok(());
         }
         let needs_tombstone = match self.frozen.find_value(key, hash) {
             Some(value) => value.is_some(),
-            None => may_contain(&self.runs, key)?,
+            None => !self.runs.select_runs(key, Some(hash))?.is_empty(),
         };
         if !needs_tombstone {
             self.active.erase_key(key);
@@ -157,33 +161,4 @@ impl Tree {
         }
         Ok(())
     }
-}
-
-/// Returns the runs for which [`Run::may_contain`] holds, the newest first.
-fn select_runs<'a>(
-    runs: &'a [Arc<Run>],
-    start: &[u8],
-    hash: Option<KeyHash>,
-) -> Result<SmallVec<[&'a Run; 4]>> {
-    // The lines are located first and read in a loop without a branch, so that their cache misses overlap.
-    let mut absent_bits = 0u64;
-    if let Some(hash) = hash.filter(|_| is_hashed(start)) {
-        let (mut lines, mask) = ([None; PROBED_RUN_COUNT], hash.build_mask());
-        std::iter::zip(&mut lines, runs).for_each(|(line, run)| *line = run.find_filter_line(start[0], hash));
-        for (index, line) in lines.iter().take(runs.len()).enumerate() {
-            absent_bits |= u64::from(!line.unwrap_or(&mask).contains(&mask)) << index;
-        }
-    }
-    let mut selected = SmallVec::new();
-    for (index, run) in runs.iter().enumerate().rev() {
-        if (index >= PROBED_RUN_COUNT || absent_bits >> index & 1 == 0) && run.may_contain(start, hash)? {
-            selected.push(&**run);
-        }
-    }
-    Ok(selected)
-}
-
-/// Answers from the filters.
-pub fn may_contain(runs: &[Arc<Run>], key: &[u8]) -> Result<bool> {
-    Ok(!select_runs(runs, key, Some(KeyHash::new(get_search_key(key))))?.is_empty())
 }
