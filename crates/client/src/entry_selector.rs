@@ -11,7 +11,7 @@ use std::{
 use meridel_types::BankId;
 use tokio::time::Instant;
 
-use crate::substitutes::Substitutes;
+use crate::substitutes::{ChainRate, Substitutes};
 
 /// A larger batch is neither copied nor moved. Nodes have the same limit for a small batch.
 const MAX_BATCH_BYTES: usize = 8 << 10;
@@ -71,6 +71,7 @@ pub(crate) struct EntrySelector {
     /// The entry node, if it is not the own one. `substitutes` takes what exceeds its capacity.
     substitute: Option<BankId>,
     substitutes: Substitutes,
+    chain_rate: ChainRate,
     round: Round,
     /// The newest `SAMPLE_COUNT` of this round.
     entry_latencies: VecDeque<Duration>,
@@ -107,6 +108,7 @@ impl EntrySelector {
             own_node: None,
             substitute: None,
             substitutes: Substitutes::default(),
+            chain_rate: ChainRate::new(now),
             round: Round(0),
             entry_latencies: VecDeque::new(),
             open_times: BTreeSet::new(),
@@ -133,6 +135,9 @@ impl EntrySelector {
         self.own_node = Some(own_node);
         if byte_count > MAX_BATCH_BYTES {
             return Selection::default();
+        }
+        if is_chained {
+            self.chain_rate.record_batch(byte_count, now);
         }
         self.conclude_comparison(&list_rivals, now);
         let substitute = self
@@ -268,7 +273,8 @@ impl EntrySelector {
                 (is_better, if is_better { rival_latency } else { entry_latency })
             }
         };
-        if is_rival_better {
+        // A faster chain would alternate between two nodes, and each batch would wait for a commit at the other.
+        if is_rival_better && (self.substitute.is_some() || self.chain_rate.fits_one_substitute(now)) {
             self.move_batches(*rival, &list_rivals(), now);
         }
         (self.compared_latency, self.usual_latency) = (latency, Some(latency));
@@ -336,12 +342,19 @@ mod tests {
         selector: EntrySelector,
         now: Instant,
         copy_count: usize,
+        /// The chained batches that follow each batch of [`Self::send_batches`].
+        chained_count: usize,
     }
 
     impl Simulation {
         fn new() -> Self {
             let now = Instant::now();
-            Self { selector: EntrySelector::new(Duration::from_millis(100), now), now, copy_count: 0 }
+            Self {
+                selector: EntrySelector::new(Duration::from_millis(100), now),
+                now,
+                copy_count: 0,
+                chained_count: 0,
+            }
         }
 
         fn select_node(&mut self, byte_count: usize) -> Selection {
@@ -363,6 +376,12 @@ mod tests {
                 let get_latency = |index| get_latency_ms(index, time_ms).map(Duration::from_millis);
                 let selection @ Selection { substitute, sample } = self.select_node(600);
                 self.selector.end_call(selection, self.now);
+                for _ in 0..self.chained_count {
+                    let shape = BatchShape { byte_count: 300, is_chained: true };
+                    let list_rivals = || (1..4).map(get_bank).collect();
+                    let chained = self.selector.select_node(get_bank(0), shape, list_rivals, self.now);
+                    self.selector.end_call(chained, self.now);
+                }
                 entry_index = substitute.map_or(0, find_index);
                 match sample {
                     Some(Sample::Entry(round)) => {
@@ -394,6 +413,18 @@ mod tests {
                 expected_index,
                 "{latencies_ms:?}"
             );
+        }
+    }
+
+    #[test]
+    fn a_chain_moves_only_while_one_substitute_can_take_all_of_it() {
+        let mut simulation = Simulation::new();
+        // 10,000, 3,000 and 2,000 chained batches a second.
+        for (chained_count, expected_move) in [(50, false), (15, false), (10, true)] {
+            simulation.chained_count = chained_count;
+            let entry_index =
+                simulation.send_batches(40, |index, _| Some(if index == 0 { 400 } else { 100 }));
+            assert_eq!(entry_index != 0, expected_move, "{chained_count}");
         }
     }
 

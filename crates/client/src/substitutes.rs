@@ -20,6 +20,33 @@ const UNKNOWN_LATENCY_FACTOR: u32 = 2;
 /// A node that fails a batch is suspended, for a time that doubles within these limits.
 const SUSPENSION_LIMITS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(64));
 const SMOOTHING_DIVISOR: u32 = 32;
+/// A chain counts as too fast for at most this long after its last batch.
+const MAX_CHAIN_DEBT: Duration = Duration::from_secs(1);
+
+/// Returns the part of a substitute's rate that one batch takes.
+fn compute_batch_time(byte_count: usize) -> Duration {
+    MIN_BATCH_TIME
+        .max(Duration::from_secs_f64((byte_count + RECEIPT_OVERHEAD_BYTES) as f64 / RESPONSE_BYTES_PER_S))
+}
+
+/// The rate of a client's chained batches, in relation to that of one substitute.
+pub(crate) struct ChainRate {
+    paid_time: Instant,
+}
+
+impl ChainRate {
+    pub fn new(now: Instant) -> Self {
+        Self { paid_time: now }
+    }
+
+    pub fn record_batch(&mut self, byte_count: usize, now: Instant) {
+        self.paid_time = (self.paid_time.max(now) + compute_batch_time(byte_count)).min(now + MAX_CHAIN_DEBT);
+    }
+
+    pub fn fits_one_substitute(&self, now: Instant) -> bool {
+        self.paid_time <= now + MAX_DEBT
+    }
+}
 
 struct Substitute {
     bank: BankId,
@@ -90,9 +117,7 @@ impl Substitutes {
             let latency = node.mean_latency.unwrap_or(unknown_latency);
             (node.bank != first || latency > unknown_latency, latency)
         })?;
-        let send_time =
-            Duration::from_secs_f64((byte_count + RECEIPT_OVERHEAD_BYTES) as f64 / RESPONSE_BYTES_PER_S);
-        node.paid_time = node.paid_time.max(now) + MIN_BATCH_TIME.max(send_time);
+        node.paid_time = node.paid_time.max(now) + compute_batch_time(byte_count);
         node.open_count += 1;
         Some(node.bank)
     }
