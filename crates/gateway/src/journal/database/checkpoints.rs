@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::Result;
-use rusqlite::Connection;
+use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior};
 
 use super::LOCK_TIMEOUT;
 use crate::journal::store::Job;
@@ -43,6 +43,31 @@ fn run_checkpoint(connection: &Connection, mode: &str) -> Result<(i64, i64)> {
     Ok(connection.query_row(&format!("PRAGMA wal_checkpoint({mode})"), [], read_counts)?)
 }
 
+/// Copies the log into the database, and starts it over with one frame that changes nothing. Returns false if
+/// another connection prevents that.
+///
+/// A power loss can undo a truncation after other files have overwritten some of the freed blocks, as on ext4 with
+/// `data=writeback`. SQLite would then apply the commits before the first such block to the newer database. The
+/// new header is synced before the truncation, and invalidates them all.
+pub(super) fn restart_log(connection: &Connection) -> Result<bool> {
+    let read_result = |row: &rusqlite::Row| Ok((row.get(0)?, row.get::<_, i64>(1)?));
+    let (is_busy, frame_count): (bool, _) =
+        connection.query_row("PRAGMA wal_checkpoint(RESTART)", [], read_result)?;
+    if is_busy || frame_count == 0 {
+        return Ok(!is_busy);
+    }
+    let write_frame = || {
+        let transaction = Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?;
+        let version: u32 = transaction.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        transaction.pragma_update(None, "user_version", version)?;
+        transaction.commit()
+    };
+    match write_frame() {
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => Ok(false),
+        result => Ok(result.map(|()| true)?),
+    }
+}
+
 impl Checkpoints {
     pub fn new(
         path: &Path,
@@ -71,7 +96,8 @@ impl Checkpoints {
     pub fn truncate_log(&mut self, connection: &Connection) -> Result<()> {
         // Payments must not wait for that reader.
         connection.busy_timeout(Duration::ZERO)?;
-        let is_busy: bool = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
+        let is_busy = !restart_log(connection)?
+            || connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
         self.next_truncation = Instant::now() + if is_busy { RETRY_DELAY } else { self.truncation_interval };
         Ok(connection.busy_timeout(LOCK_TIMEOUT)?)
     }

@@ -148,6 +148,36 @@ async fn failed_operation_completes_nothing_of_its_group() {
     assert!(start.elapsed() < LOCK_TIMEOUT, "the failed database has kept a lock");
 }
 
+/// After a power loss, a truncated log may return with foreign data in any of its blocks.
+#[tokio::test]
+async fn log_that_returns_damaged_after_its_truncation_loses_no_commit() {
+    const COMMIT_COUNT: u64 = 10;
+    const BLOCK_BYTES: usize = 4096;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal.sqlite");
+    let opened = open_database(&path, None);
+    for _ in 0..COMMIT_COUNT {
+        opened.0.run_operation(append_record).await.unwrap();
+    }
+    let connection = Connection::open(&path).unwrap();
+    assert!(checkpoints::restart_log(&connection).unwrap());
+    let contents = ["sqlite", "sqlite-wal", "sqlite-commits"]
+        .map(|extension| (extension, fs::read(path.with_extension(extension)).unwrap()));
+    for offset in (0..contents[1].1.len()).step_by(BLOCK_BYTES) {
+        let copy_directory = tempfile::tempdir().unwrap();
+        let copy_path = copy_directory.path().join("journal.sqlite");
+        contents
+            .iter()
+            .for_each(|(extension, bytes)| fs::write(copy_path.with_extension(extension), bytes).unwrap());
+        let log = fs::File::options().write(true).open(copy_path.with_extension("sqlite-wal")).unwrap();
+        log.write_all_at(&[0x55; BLOCK_BYTES], offset as u64).unwrap();
+        let copy = open_database(&copy_path, None);
+        assert_eq!(copy.0.run_operation(append_record).await.unwrap(), COMMIT_COUNT, "offset {offset}");
+        close_database(copy).await;
+    }
+    close_database(opened).await;
+}
+
 type Map = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// Writes a journal of version 4, and returns its records.
