@@ -15,7 +15,8 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 
-pub const BLOCK_OVERHEAD_BYTES: usize = 4 + 1 + 4;
+const HEADER_BYTES: usize = 4 + 1;
+pub const BLOCK_OVERHEAD_BYTES: usize = HEADER_BYTES + 4;
 /// A writer syncs this often, so that no sync of the log waits for a large backlog of dirty pages.
 const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
 const BLOCK_DAMAGE: &str = "a block of records is damaged or missing";
@@ -52,7 +53,7 @@ pub fn encode_block(address: Address, content: &[u8], tries_compression: bool) -
 /// Returns the flag and the payload.
 fn verify_block(address: Address, block: &[u8]) -> Result<(bool, &[u8])> {
     let (bytes, checksum) = block.split_last_chunk().context(BLOCK_DAMAGE)?;
-    let ([.., flag], payload) = bytes.split_first_chunk::<5>().context(BLOCK_DAMAGE)?;
+    let ([.., flag], payload) = bytes.split_first_chunk::<HEADER_BYTES>().context(BLOCK_DAMAGE)?;
     ensure!(*checksum == compute_checksum(address, bytes), BLOCK_DAMAGE);
     Ok((*flag != 0, payload))
 }
@@ -68,6 +69,19 @@ pub fn read_block(file: &File, file_id: u64, BlockHandle { offset, length }: Blo
     let mut block = vec![0; length as usize];
     file.read_exact_at(&mut block, offset).context(BLOCK_DAMAGE)?;
     decode_block((file_id, offset), &block)
+}
+
+/// Fills `part` from `start` on in the content of an uncompressed block. `checksum` is the part's CRC-32.
+pub fn read_block_part(
+    file: &File,
+    block_offset: u64,
+    start: usize,
+    part: &mut [u8],
+    checksum: u32,
+) -> Result<()> {
+    file.read_exact_at(part, block_offset + (HEADER_BYTES + start) as u64).context(BLOCK_DAMAGE)?;
+    ensure!(crc32fast::hash(part) == checksum, BLOCK_DAMAGE);
+    Ok(())
 }
 
 /// Copies the first `length` bytes of `source` and syncs them. Fails unless they are valid blocks.

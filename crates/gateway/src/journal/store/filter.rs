@@ -13,13 +13,18 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use twox_hash::XxHash3_64;
 
-use super::block::{BLOCK_OVERHEAD_BYTES, BlockHandle, BlockWriter, read_block};
+use super::block::{BLOCK_OVERHEAD_BYTES, BlockHandle, BlockWriter, read_block, read_block_part};
 
 const LINE_BYTES: usize = 64;
 const KEYS_PER_LINE: u64 = 21;
-const LINES_PER_PAGE: u64 = if cfg!(test) { 2 } else { 256 };
-/// The filters of about 20 million single payments. A page beyond it is read for each search.
+const LINES_PER_PAGE: u64 = if cfg!(test) { 4 } else { 256 };
+const LINES_PER_SEGMENT: usize = if cfg!(test) { 2 } else { 8 };
+/// The filters of about 20 million single payments. Beyond it, each search reads a segment of the page.
 const MAX_RESIDENT_BYTES: usize = 512 << 20;
+/// The part of that which only small filters get. A search costs as much in a small run as in a large one.
+const SMALL_FILTER_BYTES: usize = 160 << 20;
+/// Includes every table of a run that has merged 64 memtables.
+const MAX_SMALL_LINE_COUNT: u64 = (8 << 20) / LINE_BYTES as u64;
 
 static RESIDENT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
@@ -81,55 +86,123 @@ impl FilterBuilder {
     }
 }
 
+/// What memory holds of a page that was read and verified.
+enum Page {
+    Lines(Box<[Line]>),
+    /// One for each segment, so that a search reads and verifies only that.
+    Checksums(Box<[u32]>),
+}
+
 pub struct Filter {
     location: FilterLocation,
-    pages: Box<[OnceLock<Box<[Line]>>]>,
+    pages: Box<[OnceLock<Page>]>,
+    /// A page stays in memory if all filters together have less.
+    max_resident_bytes: usize,
+}
+
+fn decode_line(bytes: &[u8; LINE_BYTES]) -> Line {
+    Line(std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index])))
 }
 
 impl Filter {
     pub fn new(location: FilterLocation) -> Self {
         let page_count = location.line_count.div_ceil(LINES_PER_PAGE);
-        Self { location, pages: (0..page_count).map(|_| OnceLock::new()).collect() }
+        let reserved_bytes = if location.line_count > MAX_SMALL_LINE_COUNT { SMALL_FILTER_BYTES } else { 0 };
+        let pages = (0..page_count).map(|_| OnceLock::new()).collect();
+        Self { location, pages, max_resident_bytes: MAX_RESIDENT_BYTES - reserved_bytes }
     }
 
     /// Returns the line that decides on `hash`, if it is in memory. This does not read it.
     pub fn find_line(&self, hash: KeyHash) -> Option<&Line> {
         let index = hash.select_line(self.location.line_count);
-        Some(&self.pages[(index / LINES_PER_PAGE) as usize].get()?[(index % LINES_PER_PAGE) as usize])
+        let Page::Lines(lines) = self.pages[(index / LINES_PER_PAGE) as usize].get()? else { return None };
+        Some(&lines[(index % LINES_PER_PAGE) as usize])
     }
 
     pub fn may_contain(&self, hash: KeyHash, file: &File, file_id: u64) -> Result<bool> {
-        if let Some(line) = self.find_line(hash) {
-            return Ok(line.contains(&hash.build_mask()));
-        }
-        let index = hash.select_line(self.location.line_count);
-        let (slot, page) = (
-            &self.pages[(index / LINES_PER_PAGE) as usize],
-            self.read_page(index / LINES_PER_PAGE, file, file_id)?,
-        );
-        let (result, byte_count) =
-            (page[(index % LINES_PER_PAGE) as usize].contains(&hash.build_mask()), size_of_val(&*page));
-        if RESIDENT_BYTES.load(Ordering::Relaxed) < MAX_RESIDENT_BYTES && slot.set(page).is_ok() {
-            RESIDENT_BYTES.fetch_add(byte_count, Ordering::Relaxed);
-        }
-        Ok(result)
+        let line = match self.find_line(hash) {
+            Some(line) => *line,
+            None => self.read_line(hash.select_line(self.location.line_count), file, file_id)?,
+        };
+        Ok(line.contains(&hash.build_mask()))
     }
 
-    #[cold]
-    fn read_page(&self, page_index: u64, file: &File, file_id: u64) -> Result<Box<[Line]>> {
-        let compute_length = |line_count: u64| line_count * LINE_BYTES as u64 + BLOCK_OVERHEAD_BYTES as u64;
-        let line_count = LINES_PER_PAGE.min(self.location.line_count - page_index * LINES_PER_PAGE);
-        let offset = self.location.offset + page_index * compute_length(LINES_PER_PAGE);
-        let bytes =
-            read_block(file, file_id, BlockHandle { offset, length: compute_length(line_count) as u32 })?;
-        let (words, _) = bytes.as_chunks();
-        Ok(words.as_chunks().0.iter().map(|words| Line(words.map(u64::from_le_bytes))).collect())
+    fn read_line(&self, index: u64, file: &File, file_id: u64) -> Result<Line> {
+        let (page_index, line_index) = (index / LINES_PER_PAGE, (index % LINES_PER_PAGE) as usize);
+        let line_count = LINES_PER_PAGE.min(self.location.line_count - page_index * LINES_PER_PAGE) as usize;
+        let page_offset = self.location.offset + page_index * compute_page_length(LINES_PER_PAGE as usize);
+        let slot = &self.pages[page_index as usize];
+        if let Some(Page::Checksums(checksums)) = slot.get() {
+            let (segment_index, mut buffer) =
+                (line_index / LINES_PER_SEGMENT, [[0; LINE_BYTES]; LINES_PER_SEGMENT]);
+            let start = segment_index * LINES_PER_SEGMENT;
+            let bytes = buffer[..LINES_PER_SEGMENT.min(line_count - start)].as_flattened_mut();
+            read_block_part(file, page_offset, start * LINE_BYTES, bytes, checksums[segment_index])?;
+            return Ok(decode_line(&buffer[line_index - start]));
+        }
+        let handle = BlockHandle { offset: page_offset, length: compute_page_length(line_count) as u32 };
+        let bytes = read_block(file, file_id, handle)?;
+        let (lines, is_resident) =
+            (bytes.as_chunks().0, RESIDENT_BYTES.load(Ordering::Relaxed) < self.max_resident_bytes);
+        let page = match is_resident {
+            true => Page::Lines(lines.iter().map(decode_line).collect()),
+            false => {
+                Page::Checksums(bytes.chunks(LINES_PER_SEGMENT * LINE_BYTES).map(crc32fast::hash).collect())
+            }
+        };
+        if slot.set(page).is_ok() && is_resident {
+            RESIDENT_BYTES.fetch_add(bytes.len(), Ordering::Relaxed);
+        }
+        Ok(decode_line(&lines[line_index]))
     }
+}
+
+fn compute_page_length(line_count: usize) -> u64 {
+    (line_count * LINE_BYTES + BLOCK_OVERHEAD_BYTES) as u64
 }
 
 impl Drop for Filter {
     fn drop(&mut self) {
-        let byte_count = self.pages.iter().filter_map(OnceLock::get).map(|page| size_of_val(&**page)).sum();
-        RESIDENT_BYTES.fetch_sub(byte_count, Ordering::Relaxed);
+        for page in &self.pages {
+            if let Some(Page::Lines(lines)) = page.get() {
+                RESIDENT_BYTES.fetch_sub(size_of_val(&**lines), Ordering::Relaxed);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn search_past_the_memory_limit_reads_and_verifies_only_its_segment() {
+        // The last page and its last segment are short.
+        const KEY_COUNT: u64 = (2 * LINES_PER_PAGE + 2) * KEYS_PER_LINE;
+        let (file, mut builder) = (tempfile::tempfile().unwrap(), FilterBuilder::new(KEY_COUNT));
+        let hashes = Vec::from_iter((0..2 * KEY_COUNT).map(|number| KeyHash::new(&number.to_le_bytes())));
+        hashes[..KEY_COUNT as usize].iter().for_each(|&hash| builder.insert_hash(hash));
+        let mut writer = BlockWriter::new(file.try_clone().unwrap(), 7);
+        let location = builder.write_pages(&mut writer).unwrap();
+        writer.sync_file().unwrap();
+        let (resident, mut filter) = (Filter::new(location), Filter::new(location));
+        filter.max_resident_bytes = 0;
+        let search_hashes = |filter: &Filter| {
+            Vec::from_iter(hashes.iter().map(|&hash| filter.may_contain(hash, &file, 7).ok()))
+        };
+        let expected = search_hashes(&resident);
+        assert!(expected[..KEY_COUNT as usize].iter().all(|&result| result == Some(true)));
+        assert!(expected.contains(&Some(false)));
+        assert_eq!(search_hashes(&filter), expected);
+        assert!(hashes.iter().all(|&hash| filter.find_line(hash).is_none()));
+
+        file.write_all_at(&[0; 32], location.offset + 16).unwrap();
+        let is_in_first_segment =
+            |hash: &KeyHash| hash.select_line(location.line_count) < LINES_PER_SEGMENT as u64;
+        let expected = std::iter::zip(&hashes, expected)
+            .map(|(hash, result)| result.filter(|_| !is_in_first_segment(hash)));
+        assert_eq!(search_hashes(&filter), Vec::from_iter(expected));
     }
 }
