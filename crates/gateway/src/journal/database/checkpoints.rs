@@ -46,9 +46,9 @@ fn run_checkpoint(connection: &Connection, mode: &str) -> Result<(i64, i64)> {
 /// Copies the log into the database, and starts it over with one frame that changes nothing. Returns false if
 /// another connection prevents that.
 ///
-/// A power loss can undo a truncation after other files have overwritten some of the freed blocks, as on ext4 with
-/// `data=writeback`. SQLite would then apply the commits before the first such block to the newer database. The
-/// new header is synced before the truncation, and invalidates them all.
+/// Call it before the log's blocks are freed. On ext4 with `data=writeback`, a power loss can undo that after other
+/// files have overwritten some of them. SQLite would then apply the commits before the first such block to the
+/// newer database. The new header is synced, and invalidates them all.
 pub(super) fn restart_log(connection: &Connection) -> Result<bool> {
     let read_result = |row: &rusqlite::Row| Ok((row.get(0)?, row.get::<_, i64>(1)?));
     let (is_busy, frame_count): (bool, _) =

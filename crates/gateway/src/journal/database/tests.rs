@@ -148,34 +148,53 @@ async fn failed_operation_completes_nothing_of_its_group() {
     assert!(start.elapsed() < LOCK_TIMEOUT, "the failed database has kept a lock");
 }
 
-/// After a power loss, a truncated log may return with foreign data in any of its blocks.
-#[tokio::test]
-async fn log_that_returns_damaged_after_its_truncation_loses_no_commit() {
-    const COMMIT_COUNT: u64 = 10;
-    const BLOCK_BYTES: usize = 4096;
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("journal.sqlite");
-    let opened = open_database(&path, None);
-    for _ in 0..COMMIT_COUNT {
+const LOG_COMMIT_COUNT: u64 = 10;
+
+async fn create_journal_with_log(path: &Path) -> (Database, DatabaseExit) {
+    let opened = open_database(path, None);
+    for _ in 0..LOG_COMMIT_COUNT {
         opened.0.run_operation(append_record).await.unwrap();
     }
-    let connection = Connection::open(&path).unwrap();
-    assert!(checkpoints::restart_log(&connection).unwrap());
-    let contents = ["sqlite", "sqlite-wal", "sqlite-commits"]
-        .map(|extension| (extension, fs::read(path.with_extension(extension)).unwrap()));
-    for offset in (0..contents[1].1.len()).step_by(BLOCK_BYTES) {
-        let copy_directory = tempfile::tempdir().unwrap();
-        let copy_path = copy_directory.path().join("journal.sqlite");
-        contents
-            .iter()
-            .for_each(|(extension, bytes)| fs::write(copy_path.with_extension(extension), bytes).unwrap());
-        let log = fs::File::options().write(true).open(copy_path.with_extension("sqlite-wal")).unwrap();
-        log.write_all_at(&[0x55; BLOCK_BYTES], offset as u64).unwrap();
+    opened
+}
+
+/// After a power loss, a truncated or deleted log may return with foreign data in any of its blocks.
+async fn assert_damaged_log_loses_no_commit(path: &Path, log_path: &Path) {
+    const BLOCK_BYTES: usize = 4096;
+    let log = fs::read(log_path).unwrap();
+    assert!(log.len() > LOG_COMMIT_COUNT as usize * BLOCK_BYTES);
+    for (index, _) in log.chunks(BLOCK_BYTES).enumerate() {
+        let (directory, mut damaged) = (tempfile::tempdir().unwrap(), log.clone());
+        let copy_path = directory.path().join("journal.sqlite");
+        for entry in fs::read_dir(path.parent().unwrap()).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+        }
+        damaged.chunks_mut(BLOCK_BYTES).nth(index).unwrap().fill(0x55);
+        fs::write(copy_path.with_extension("sqlite-wal"), damaged).unwrap();
         let copy = open_database(&copy_path, None);
-        assert_eq!(copy.0.run_operation(append_record).await.unwrap(), COMMIT_COUNT, "offset {offset}");
+        assert_eq!(copy.0.run_operation(append_record).await.unwrap(), LOG_COMMIT_COUNT, "block {index}");
         close_database(copy).await;
     }
+}
+
+#[tokio::test]
+async fn log_that_returns_damaged_after_its_truncation_loses_no_commit() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal.sqlite");
+    let opened = create_journal_with_log(&path).await;
+    assert!(checkpoints::restart_log(&Connection::open(&path).unwrap()).unwrap());
+    assert_damaged_log_loses_no_commit(&path, &path.with_extension("sqlite-wal")).await;
     close_database(opened).await;
+}
+
+#[tokio::test]
+async fn log_that_returns_damaged_after_a_command_has_deleted_it_loses_no_commit() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, link_path) = (directory.path().join("journal.sqlite"), directory.path().join("link"));
+    let opened = create_journal_with_log(&path).await;
+    fs::hard_link(path.with_extension("sqlite-wal"), &link_path).unwrap();
+    close_database(opened).await;
+    assert_damaged_log_loses_no_commit(&path, &link_path).await;
 }
 
 type Map = BTreeMap<Vec<u8>, Vec<u8>>;

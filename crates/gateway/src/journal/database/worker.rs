@@ -15,7 +15,7 @@ use rusqlite::Connection;
 
 use super::{
     CommitCounter, Message, Operation,
-    checkpoints::Checkpoints,
+    checkpoints::{Checkpoints, restart_log},
     opening::{OpenFiles, require_counted_commits},
     syncer::{Group, Syncer},
 };
@@ -103,6 +103,11 @@ impl Worker<'_> {
         loop {
             self.run_locked(None)?;
             if !self.store.borrow().has_jobs() {
+                // SQLite deletes the log when its last connection closes. The operations are durable either way.
+                self.connection.busy_timeout(Duration::ZERO)?;
+                if let Err(error) = restart_log(self.connection) {
+                    tracing::warn!(%error, "cannot restart the journal's write-ahead log");
+                }
                 return Ok(());
             }
             while !self.has_finished_job {
