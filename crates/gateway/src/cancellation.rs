@@ -70,10 +70,9 @@ impl Record {
         Self { withdrawal, cancelled_batches: Vec::new(), expires_at_ms: None }
     }
 
-    /// Withdraws `message`, and revokes every signature.
-    pub fn from_withdrawal(message: &WithdrawnMessage, cancelled_batches: Vec<CancelledBatch>) -> Self {
-        let withdrawal =
-            Withdrawal { min_ledger_size: MAX_LEDGER_SIZE, message: encode(message), delegation: None };
+    /// Withdraws the encoded `message`, and revokes every signature.
+    pub fn from_withdrawal(message: Vec<u8>, cancelled_batches: Vec<CancelledBatch>) -> Self {
+        let withdrawal = Withdrawal { min_ledger_size: MAX_LEDGER_SIZE, message, delegation: None };
         Self { withdrawal, cancelled_batches, expires_at_ms: None }
     }
 
@@ -137,8 +136,8 @@ impl Driver {
         sender: &impl RecordSender,
     ) -> Result<()> {
         for form in payment.find_form_without_terms().iter().chain([&**payment]) {
-            let message = WithdrawnMessage::new(form);
-            let record = Record::from_withdrawal(&message, form.list_cancelled_copies());
+            let message = encode(&WithdrawnMessage::new(form));
+            let record = Record::from_withdrawal(message, form.list_cancelled_copies());
             self.publish_record(record, time_ms, sender).await?;
         }
         ensure!(self.journal.confirm_own_withdrawal(Arc::clone(payment)).await?, "the record had no effect");

@@ -1,6 +1,7 @@
 //! A withdrawal or a cancellation ends every copy of its transfers that was accepted before its entry. For such a
 //! message, the ended transfers count as if they were still open. See journal/payment-identity.md.
 
+mod other_journals;
 mod time_resets;
 
 use std::{collections::BTreeSet, ops::Range};
@@ -11,7 +12,11 @@ use foldhash::HashSet;
 use meridel_client::get_unix_ms;
 use meridel_types::{Batch, CancelledBatch, Entry, Error, Outcome, encode, normalize_batch_id};
 
-use self::time_resets::{TimeReset, list_time_resets};
+pub(super) use self::other_journals::PublishedTransfers;
+use self::{
+    other_journals::is_withdrawn_elsewhere,
+    time_resets::{TimeReset, list_time_resets},
+};
 use super::{
     Journal, StoredPayment,
     claims::{get_deletion_ms, read_next_sequence},
@@ -259,6 +264,9 @@ pub(super) fn find_ended_repetition(
     };
     if sequence.is_none() && acceptance.ledger_size.is_none() {
         return Ok(None);
+    }
+    if is_withdrawn_elsewhere(records, message, &acceptance, payment.window.get_earliest_ms())? {
+        return Ok(Some(Repetition::Copy));
     }
     let mut known = Known::default();
     let identifiers = message.transfers.iter().flat_map(|(key, _)| key.list_related_identifiers());

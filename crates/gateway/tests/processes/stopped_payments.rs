@@ -413,17 +413,58 @@ fn cancelled_message_without_an_id_is_corrected_by_other_times_only() {
 }
 
 #[apply(register_test!)]
-fn known_issue_a_copy_in_another_journal_outlasts_a_withdrawal() {
+fn withdrawal_ends_the_earlier_copies_in_another_journal() {
     let mut cluster = Cluster::start_at_noon();
-    let gateways = [cluster.start_gateway(0), start_second_site(&cluster, None)];
-    for (gateway, batch_id) in std::iter::zip(&gateways, ["original", "copy"]) {
-        post_pending(gateway, "atomic=false", &build_dated(batch_id, 1, 10, 1));
+    let (first, second) = (cluster.start_gateway(0), start_second_site(&cluster, None));
+    let build_stated = |batch_id: &str, number| build_dated(batch_id, number, 10, 1);
+    let build_unstated = |batch_id: &str, number: u64| {
+        let uetr = format!("<UETR>{}</UETR>", build_uetr(number));
+        build_stated(batch_id, number).replace(&uetr, &format!("<TxId>{number}</TxId>"))
+    };
+    let with_both_ids = build_stated("w3", 3).replace("<UETR>", "<TxId>3</TxId><UETR>");
+    // The withdrawn message, the other journal's message, and the result of that.
+    let cases = [
+        (build_stated("w1", 1), build_stated("uetr", 1), "DS02"),
+        (build_unstated("w2", 2), build_unstated("transaction-id", 2), "DS02"),
+        (with_both_ids, build_unstated("omitted-uetr", 3), "DS02"),
+        (build_stated("w4", 4), build_dated("other-amount", 4, 11, 1), "ACSC"),
+        (build_dated("w5", 5, 10, 2), build_stated("other-date", 5), "ACSC"),
+    ];
+    let mut expected_results = Vec::new();
+    for (withdrawn, other, expected) in &cases {
+        expected_results.push((post_pending(&second, "atomic=false", other), *expected));
+        assert_eq!(first.confirm_withdrawal(&post_pending(&first, "atomic=false", withdrawn)), 200);
     }
-    assert_eq!(gateways[0].confirm_withdrawal("original"), 200);
-    drop(gateways);
+    assert_eq!(first.confirm_withdrawal(&post_pending(&first, "atomic=false", &build_stated("w6", 6))), 200);
+    // A read after the entry orders the correction behind it.
+    assert_eq!(
+        second.confirm_withdrawal(&post_pending(&second, "atomic=false", &build_stated("w7", 7))),
+        200
+    );
+    expected_results.push((post_pending(&second, "atomic=false", &build_stated("correction", 6)), "ACSC"));
+    drop((first, second));
     cluster.advance_clock(DAY_S);
-    let codes = wait_for_codes(&start_second_site(&cluster, None), "copy").1;
-    assert_eq!(codes, "ACSC", "the known issue is fixed if the copy is DS02");
+    let second = start_second_site(&cluster, None);
+    for (batch_id, expected) in expected_results {
+        assert_eq!(wait_for_codes(&second, &batch_id).1, expected, "{batch_id}");
+    }
+    assert_eq!(second.get_euro_balance(), OPENING_BALANCE - 3100);
+}
+
+#[apply(register_test!)]
+fn withdrawal_of_a_copy_leaves_its_original_payable_in_another_journal() {
+    let mut cluster = Cluster::start_at_noon();
+    let (first, second) = (cluster.start_gateway(0), start_second_site(&cluster, None));
+    let original = build_dated("original", 1, 10, 1);
+    for (gateway, message) in
+        [(&first, &original), (&second, &original), (&first, &build_dated("copy", 1, 10, 1))]
+    {
+        post_pending(gateway, "atomic=false", message);
+    }
+    assert_eq!(first.confirm_withdrawal("copy"), 200);
+    drop((first, second));
+    cluster.advance_clock(DAY_S);
+    assert_eq!(wait_for_codes(&start_second_site(&cluster, None), "original").1, "ACSC");
 }
 
 #[apply(register_test!)]
