@@ -54,3 +54,5 @@ A model that had not written them compared them with the documents. Each tighten
 | The wait of 5 s for each receipt while the check drains | | Unchanged. It is the client's timeout, and half the limit of progress. The drain still ends after 45 s, and `slow_progress` does not use it. |
 
 A copy that 0.5.0 held at the upgrade stays exempt, since the record cannot show whether that release had signed it.
+
+The first runs with these rules showed one that was too strict. In seed 502, `time_lead` reported the copy with `expires_at_ms` 0 that `meridel submit` signs for the receipt of a conflict. It cannot settle, which `execution` checks, so `time_lead` now skips exactly such a batch.

@@ -223,6 +223,15 @@ EXAMPLES = [
         MAX_TIME_LEAD_MS + 2000,
     ),
     (
+        "time_lead",
+        lambda expires_at_ms: build_scenario(
+            build_batch("a", "settled", expires_at_ms=expires_at_ms),
+            answers=build_read(1, true_clock_ms=TIME_MS - 2 * MAX_TIME_LEAD_MS),
+        ),
+        0,
+        1,
+    ),
+    (
         "gateway_read",
         lambda value: build_fields(
             waiting, gateway_reads=[{"bank": PAYER, "path": "queue", "start": 0, "size": 1, "value": value}]

@@ -165,7 +165,8 @@ class Replay:
             or (not batch["transfers"] and batch["debtor"] in self.record.gateway_banks)
         )
         self.batch_signers[content_hash] = self.payment_keys[batch["debtor"]]
-        if is_from_journal and batch["transfers"]:
+        # For the receipt of a conflict, a journal signs a copy that has expired at time 0, and cannot settle.
+        if is_from_journal and batch["transfers"] and batch["expires_at_ms"] > 0:
             # No process has seen the entry before the first answer that covers it, and the true clock never
             # goes back.
             true_clock_ms = self.timeline.get_true_clock_ms(position)
