@@ -40,6 +40,8 @@ promised to pay, so the conversion leaves a margin of 1 s.
 The check of an ordinary payment gains one lookup: the sequence number at the last ending. In three alternating runs of `time_journal` with 200,000 payments, in the test profile at a load
 average of 90, the journal's thread took 68, 64 and 61 us for each payment before the change, and 65, 62 and 65 us after it. The rates, 9,200 to 13,800 a second, varied more than the two differ.
 
+A withdrawal in [another journal](bugs/copy-in-another-journal.md) is such an entry of another client.
+
 ## 3. No signature is renewed beside another spelling
 
 Version 5 of the rules makes such a check stale. The journal still has the signature, and 0.5.0 then signed again with a check that passes.
@@ -53,6 +55,5 @@ The journal revokes the signature with one entry, under any version, and then an
 
 ## What stays open
 
-- A leg that 0.5.0 withdrew, if no journal has its report any longer: its hash does not show that it had terms.
-- A copy under another id that only another journal holds, when its original is withdrawn: the entry has only hashes of the whole message.
+- A leg that 0.5.0 withdrew, if no journal has its report any longer: its hash does not show that it had terms, and cannot be inverted. To a new journal, the leg without its terms equals a correction with other transfers under that id, which must be paid.
 - A library's copy under another spelling, after a library's own cancellation: libraries compare ids exactly.

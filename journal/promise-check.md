@@ -50,9 +50,10 @@ A model that had not written them compared them with the documents. Each tighten
 |---|---|---|
 | `retry_position` | The receipt of the conflict that the ledger records for a retry without derived UETRs | Only the earlier of the two entries |
 | `withdrawn_copy` | A copy that was ordered and did not settle; any copy that `meridel submit` had also sent; all copies after a restore that preceded the withdrawal | No entry for any of its transfers. Only another journal's `submit` excuses it, and a restored journal is judged by its own acceptances. |
-| `false_withdrawal` | Any DS02 after a restore, after a `DELETE` that got 404 or 409, or of a correction that followed a cancellation | The restore's own withdrawals are recorded, and the load sends such corrections. |
+| `false_withdrawal` | Any DS02 after a restore, after a `DELETE` that got 404, or of a correction that followed a cancellation | The restore's own withdrawals are recorded, and the load sends such corrections. |
 | The wait of 5 s for each receipt while the check drains | | Unchanged. It is the client's timeout, and half the limit of progress. The drain still ends after 45 s, and `slow_progress` does not use it. |
 
 A copy that 0.5.0 held at the upgrade stays exempt, since the record cannot show whether that release had signed it.
 
 The first runs with these rules showed one that was too strict. In seed 502, `time_lead` reported the copy with `expires_at_ms` 0 that `meridel submit` signs for the receipt of a conflict. It cannot settle, which `execution` checks, so `time_lead` now skips exactly such a batch.
+Seed 503 showed that a `DELETE` can record its withdrawal and still get 409, if the payment is refused as late meanwhile. The documents allow that, so it counts as a cause. The same seed found [a false DS02](bugs/resent-original-ends-with-its-copy.md), which the earlier rule had excused by a restore.

@@ -194,7 +194,7 @@ EXAMPLES = [
     ("withdrawn_copy", build_submitted_copy("other-client.toml"), build_submitted_copy("client.toml")),
     ("withdrawn_copy", build_restored_copies("ba"), build_restored_copies("ab")),
     ("false_withdrawal", build_restored_withdrawal(True), build_restored_withdrawal(False)),
-    ("false_withdrawal", build_refused_withdrawal(503), build_refused_withdrawal(409)),
+    ("false_withdrawal", build_refused_withdrawal(409), build_refused_withdrawal(404)),
     ("false_withdrawal", build_cancelled_original(10), build_cancelled_original(30)),
 ]
 

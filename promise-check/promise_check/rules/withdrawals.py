@@ -56,9 +56,8 @@ class WithdrawalChecker:
 
     def find_withdrawal_time(self, message: JsonObject) -> float:
         """Returns the start of the first request that may have withdrawn `message`, or infinity."""
-        requests = [
-            item for item in self.list_requests(message, "DELETE") if item["status"] not in (404, 409)
-        ]
+        # One that gets 409 can have recorded the withdrawal of a payment that was refused meanwhile.
+        requests = [item for item in self.list_requests(message, "DELETE") if item["status"] != 404]
         return min(get_first_time(requests, "start"), message.get("restore_withdrawal_time", math.inf))
 
     def is_accepted_before(self, message: JsonObject, time_s: float, start_time: float = -math.inf) -> bool:

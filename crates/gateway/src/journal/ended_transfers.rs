@@ -10,7 +10,7 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
 use meridel_client::get_unix_ms;
-use meridel_types::{Batch, CancelledBatch, Entry, Error, Outcome, encode, normalize_batch_id};
+use meridel_types::{Batch, CancelledBatch, Entry, Error, Outcome, decode, encode, normalize_batch_id};
 
 pub(super) use self::other_journals::PublishedTransfers;
 use self::{
@@ -164,18 +164,22 @@ pub(super) fn find_first_hold(
     records.find_value(&build_hold_key(payment, message))
 }
 
-/// `ledger_size` is from a fresh read.
+/// `sequence` is `None` for `meridel submit`, and `ledger_size` is from a fresh read.
 pub(super) fn record_hold(
     records: Records,
     payment: &Payment,
     message: &Identity,
+    sequence: Option<u64>,
     ledger_size: u64,
 ) -> Result<()> {
     if payment.origin.is_none() {
         records.put_value(&build_submit_hold_key(), &())?;
     }
     let outright = payment.find_form_without_terms();
-    let form_keys = outright.iter().chain([payment]).map(|form| build_form_key(&form.batch, message));
+    let form_keys = outright
+        .iter()
+        .chain([payment])
+        .map(|form| [build_form_key(&form.batch, message), encode(&sequence)].concat());
     for key in form_keys.chain([build_hold_key(payment, message)]) {
         if records.find_value_length(&key)?.is_none() {
             records.put_value(&key, &ledger_size)?;
@@ -256,16 +260,23 @@ pub(super) fn find_ended_repetition(
         return Ok(None);
     }
     let signed_size = find_signed_ledger_size(records, compute_signed_hash(&payment.batch))?;
-    let held_size: Option<u64> = records.find_value(&build_form_key(&payment.batch, message))?;
-    let acceptance = Acceptance {
-        sequence,
-        ledger_size: held_size.into_iter().chain(signed_size).min(),
-        time_ms: payment.origin.as_ref().map(|origin| origin.accepted_at_ms),
-    };
-    if sequence.is_none() && acceptance.ledger_size.is_none() {
+    let time_ms = payment.origin.as_ref().map(|origin| origin.accepted_at_ms);
+    let mut acceptances = vec![Acceptance { sequence, ledger_size: signed_size, time_ms }];
+    // A message that was refused and is sent again has one acceptance for each time.
+    let form_key = build_form_key(&payment.batch, message);
+    for (key, ledger_size) in records.list_prefix::<u64>(&form_key)? {
+        let sequence = decode::<Option<u64>>(&key[form_key.len()..])?.or(sequence);
+        acceptances.push(Acceptance { sequence, ledger_size: Some(ledger_size), time_ms: None });
+    }
+    if sequence.is_none() && acceptances.iter().all(|acceptance| acceptance.ledger_size.is_none()) {
         return Ok(None);
     }
-    if is_withdrawn_elsewhere(records, message, &acceptance, payment.window.get_earliest_ms())? {
+    let is_ended_by = |ending: &Ending, batch_id: &str| {
+        let (earliest_ms, resets) = (payment.window.get_earliest_ms(), list_time_resets(records)?);
+        Ok(acceptances.iter().any(|acceptance| ending.covers_copy(acceptance, earliest_ms, &resets))
+            && normalize_batch_id(batch_id) != normalize_batch_id(&message.batch_id))
+    };
+    if is_withdrawn_elsewhere(records, message, is_ended_by)? {
         return Ok(Some(Repetition::Copy));
     }
     let mut known = Known::default();
@@ -296,9 +307,7 @@ pub(super) fn find_ended_repetition(
             ended.push((ending, settlement.batch_id, settlement.key));
         }
         for (ending, batch_id, key) in ended {
-            if ending.covers_copy(&acceptance, payment.window.get_earliest_ms(), &list_time_resets(records)?)
-                && normalize_batch_id(&batch_id) != normalize_batch_id(&message.batch_id)
-            {
+            if is_ended_by(&ending, &batch_id)? {
                 let status = Status::Open { sequence: None, is_held: false };
                 known.transfers.entry(identifier).or_default().push(KnownTransfer { batch_id, key, status });
             }

@@ -452,6 +452,23 @@ fn withdrawal_ends_the_earlier_copies_in_another_journal() {
 }
 
 #[apply(register_test!)]
+fn refused_message_that_is_sent_again_is_no_copy_of_a_later_one() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let messages = ["first", "second", "third"].map(|batch_id| build_dated(batch_id, 1, 10, 1));
+    for message in &messages {
+        post_pending(&gateway, "atomic=false", message);
+    }
+    wait_until(|| gateway.get_path("/v1/payments/second").text.contains("in batch"));
+    assert_eq!(gateway.confirm_withdrawal("third"), 200);
+    drop(gateway);
+    cluster.advance_clock(2 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(wait_for_codes(&gateway, "second").1, "DT05");
+    assert_eq!(gateway.post_xml("wait_ms=90000", &messages[1]).list_codes(), ["DT05"]);
+}
+
+#[apply(register_test!)]
 fn withdrawal_of_a_copy_leaves_its_original_payable_in_another_journal() {
     let mut cluster = Cluster::start_at_noon();
     let (first, second) = (cluster.start_gateway(0), start_second_site(&cluster, None));

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{Entry, Error, Hash, Uetr, encode, normalize_batch_id};
+use meridel_types::{Entry, Error, Hash, Uetr, encode};
 
-use super::{Acceptance, Ending, advance_ending_sequence, is_ended_copy, time_resets::list_time_resets};
+use super::{Ending, advance_ending_sequence, is_ended_copy};
 use crate::{
     classification::list_copy_indexes,
     identity::{BatchContent, Identity, TransferKey},
@@ -123,19 +123,16 @@ fn encode_withdrawal(records: Records, sequence: u64, payment: &Payment) -> Resu
     Ok([&MARKER[..], &encode(&PublishedTransfers::new(payment, &message, copy_indexes)), &withdrawn].concat())
 }
 
-/// Whether another journal has withdrawn a transfer of `message` since its `acceptance`.
+/// Whether another journal has withdrawn a transfer of `message`, with an ending and a batch id that `is_ended_by` accepts.
 pub(super) fn is_withdrawn_elsewhere(
     records: Records,
     message: &Identity,
-    acceptance: &Acceptance,
-    earliest_ms: u64,
+    is_ended_by: impl Fn(&Ending, &str) -> Result<bool>,
 ) -> Result<bool> {
     for digest in message.transfers.iter().filter_map(|(key, _)| compute_transfer_digest(key)) {
         let prefix = Table::WithdrawnDigests.build_key(&[&digest]);
         for (_, (ending, batch_id)) in records.list_prefix::<(Ending, String)>(&prefix)? {
-            if ending.covers_copy(acceptance, earliest_ms, &list_time_resets(records)?)
-                && normalize_batch_id(&batch_id) != normalize_batch_id(&message.batch_id)
-            {
+            if is_ended_by(&ending, &batch_id)? {
                 return Ok(true);
             }
         }
