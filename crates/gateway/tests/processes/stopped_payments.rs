@@ -465,7 +465,18 @@ fn refused_message_that_is_sent_again_is_no_copy_of_a_later_one() {
     cluster.advance_clock(2 * DAY_S);
     let gateway = cluster.start_gateway(0);
     assert_eq!(wait_for_codes(&gateway, "second").1, "DT05");
-    assert_eq!(gateway.post_xml("wait_ms=90000", &messages[1]).list_codes(), ["DT05"]);
+    drop(gateway);
+    // Only an ending that is scanned while the message is pending makes its check search for endings.
+    let other = start_second_site(&cluster, None);
+    assert_eq!(
+        other.confirm_withdrawal(&post_pending(&other, "atomic=false", &build_dated("other", 2, 1, 3))),
+        200
+    );
+    cluster.devnet.stop_all().unwrap();
+    let gateway = cluster.start_gateway(0);
+    post_pending(&gateway, "atomic=false", &messages[1]);
+    cluster.start_nodes();
+    assert_eq!(wait_for_codes(&gateway, "second").1, "DT05");
 }
 
 #[apply(register_test!)]
