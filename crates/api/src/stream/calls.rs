@@ -3,10 +3,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use meridel_types::{
-    Error, ErrorCode,
+    Error, ErrorCode, Item,
     api::{Request, Response},
 };
 use tokio::{
@@ -32,6 +33,8 @@ use crate::{
 const MAX_ACTIVE_STORAGE_QUERIES: usize = 4;
 /// Storage queries also wait while this much is unsent.
 const MAX_UNSENT_BYTES: usize = 1 << 20;
+/// A stream's new batches are refused while an earlier one has waited this long for the node's channel.
+const MAX_BACKLOG_AGE: Duration = Duration::from_millis(500);
 
 struct Call {
     client_id: u64,
@@ -40,7 +43,7 @@ struct Call {
     reserved_count: usize,
     /// Set if `reserved_count` omits the response.
     slot: Option<ResponseSlot>,
-    /// Set while a storage query waits for its turn.
+    /// Set while a storage query waits for its turn, or a batch for the node's channel.
     deferred_request: Option<Box<Request>>,
     motion: Option<Box<MotionKey>>,
     /// Set once the history is searched for an earlier copy of the submitted item.
@@ -56,6 +59,9 @@ pub(super) struct Calls {
     calls: BTreeMap<u64, Call>,
     call_ids: foldhash::HashMap<u64, u64>,
     deferred_ids: BTreeSet<u64>,
+    /// The own bank's batches that wait for the node's channel, with their encoded lengths. In the socket they would
+    /// have no age, and nothing could refuse them.
+    backlog: BTreeMap<u64, usize>,
     active_query_count: usize,
     response_sender: mpsc::UnboundedSender<(u64, Response)>,
     /// Commands that the node's channel has not taken yet.
@@ -83,6 +89,7 @@ impl Calls {
             calls: BTreeMap::new(),
             call_ids: Default::default(),
             deferred_ids: Default::default(),
+            backlog: BTreeMap::new(),
             active_query_count: 0,
             response_sender,
             commands: VecDeque::new(),
@@ -114,10 +121,17 @@ impl Calls {
         let response_bytes =
             if kind.is_storage_query() { 0 } else { self.shared.response_sizes.estimate_bytes(&request) };
         let request_bytes = length + CALL_OVERHEAD_BYTES;
-        let admission = if self.calls.len() < limit {
-            self.reserve_call(request_bytes, response_bytes)
-        } else {
+        let batch = if let Request::Submit(Item::Batch(batch)) = &request { Some(batch) } else { None };
+        // The refusal of one link would end the rest of its chain.
+        let is_unchained = batch.is_some_and(|batch| batch.predecessor.is_none());
+        let admission = if self.calls.len() >= limit {
             Err(ErrorCode::Overloaded.with(format!("{limit} requests of this stream are already in flight")))
+        } else if is_unchained && self.is_backlog_overdue(now) {
+            let message =
+                "the node has not taken this stream's earlier batches in time; repeat this one later";
+            Err(ErrorCode::Overloaded.with(message))
+        } else {
+            self.reserve_call(request_bytes, response_bytes)
         };
         let slot = match admission {
             Ok(slot) => slot,
@@ -141,12 +155,45 @@ impl Calls {
         if kind.is_storage_query() {
             call.deferred_request = Some(Box::new(request));
             self.deferred_ids.insert(call_id);
+        } else if batch.is_some()
+            && self.meter.is_none()
+            && (self.has_backlog() || !self.has_channel_capacity())
+        {
+            call.deferred_request = Some(Box::new(request));
+            self.backlog.insert(call_id, length);
         } else {
             self.push_call_command(call_id, request, length);
         }
         self.calls.insert(call_id, call);
         self.call_ids.insert(client_id, call_id);
         Ok(())
+    }
+
+    fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    fn has_channel_capacity(&self) -> bool {
+        self.commands.len() < self.shared.commands.capacity()
+    }
+
+    fn is_backlog_overdue(&self, now: Instant) -> bool {
+        self.backlog.keys().next().is_some_and(|id| now >= self.calls[id].started_at + MAX_BACKLOG_AGE)
+    }
+
+    /// Returns the next command for the node's channel. The backlog comes last.
+    pub(super) fn take_command(&mut self) -> Option<Command> {
+        if self.commands.is_empty() {
+            let (call_id, length) = self.backlog.pop_first()?;
+            let call = self.calls.get_mut(&call_id).expect("a deferred call is in flight");
+            let request = call.deferred_request.take().expect("a deferred call has its request");
+            self.push_call_command(call_id, *request, length);
+        }
+        self.commands.pop_front()
+    }
+
+    pub(super) fn has_commands(&self) -> bool {
+        !self.commands.is_empty() || self.has_backlog()
     }
 
     fn reserve_call(
@@ -286,6 +333,7 @@ impl Calls {
         if call.kind.is_storage_query() && !self.deferred_ids.remove(&call_id) {
             self.active_query_count -= 1;
         }
+        self.backlog.remove(&call_id);
         Some(call)
     }
 }

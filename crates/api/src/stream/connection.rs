@@ -152,8 +152,8 @@ impl Connection {
                 result = self.calls.output.write_to(&mut self.writer), if self.calls.output.has_work() => {
                     self.record_write(result?);
                 }
-                permit = shared.commands.reserve(), if !self.calls.commands.is_empty() => {
-                    let command = self.calls.commands.pop_front().expect("the branch requires a command");
+                permit = shared.commands.reserve(), if self.calls.has_commands() => {
+                    let command = self.calls.take_command().expect("the branch requires a command");
                     permit.map_err(|_| build_shutdown_error())?.send(command);
                 }
                 () = std::future::ready(()), if accepts_input && self.has_backlog => {}
@@ -178,8 +178,8 @@ impl Connection {
         self.resume_time.is_none()
     }
 
-    /// Input waits while the node's channel is full, while a client over its limit does not read, and
-    /// for the client's budget.
+    /// Input waits while the node's channel has no room for a command outside the backlog, while a client over its
+    /// limit does not read, and for the client's budget.
     fn accepts_input(&self) -> bool {
         let Calls { commands, output, memory, .. } = &self.calls;
         self.resume_time.is_none()
@@ -201,14 +201,11 @@ impl Connection {
             }
         }
         self.calls.start_deferred_calls();
-        while let Some(command) = self.calls.commands.pop_front() {
-            match self.shared.commands.try_send(command) {
-                Ok(()) => {}
-                Err(TrySendError::Full(command)) => {
-                    self.calls.commands.push_front(command);
-                    break;
-                }
-                Err(TrySendError::Closed(_)) => return Err(build_shutdown_error()),
+        while self.calls.has_commands() {
+            match self.shared.commands.try_reserve() {
+                Ok(permit) => permit.send(self.calls.take_command().expect("the loop requires a command")),
+                Err(TrySendError::Full(())) => break,
+                Err(TrySendError::Closed(())) => return Err(build_shutdown_error()),
             }
         }
         Ok(())

@@ -147,6 +147,39 @@ async fn storage_queries_of_another_member_get_a_tenth_of_the_thread() {
     assert!((1..=25).contains(&call_count), "{call_count}");
 }
 
+/// See journal/bugs/backlog-in-sockets.md.
+#[tokio::test]
+async fn a_stream_refuses_new_batches_while_the_node_does_not_take_its_earlier_ones() {
+    const EARLY_COUNT: u64 = 100;
+    const CANCELLED_ID: u64 = 50;
+    let mut api = TestApi::start(|_| {}).await;
+    let mut stream = api.open_stream().await;
+    let build_frame = |api: &TestApi, id: u64, predecessor: Option<&str>| {
+        let mut batch = api.consortium.build_batch(0, &id.to_string(), &[(1, 1)]);
+        batch.predecessor = predecessor.map(String::from);
+        let batch = batch.sign(&api.consortium.secrets[0].payment_key);
+        ClientFrame::Request { id, request: Request::Submit(Item::Batch(batch)) }
+    };
+    let early_frames = (0..EARLY_COUNT).map(|id| build_frame(&api, id, None));
+    let frames = early_frames.chain([ClientFrame::Cancel { id: CANCELLED_ID }]);
+    stream.send_bytes(&Vec::from_iter(frames.flat_map(|frame| encode_frame(&frame)))).await;
+    while api.commands.capacity() > 0 {
+        tokio::task::yield_now().await;
+    }
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    stream.send_frame(&build_frame(&api, EARLY_COUNT, Some("0"))).await;
+    stream.send_frame(&build_frame(&api, EARLY_COUNT + 1, None)).await;
+    assert_eq!(stream.receive_error().await, (EARLY_COUNT + 1, ErrorCode::Overloaded));
+    // The node gets the others in their order, and then new ones again.
+    for id in (0..=EARLY_COUNT + 2).filter(|id| ![CANCELLED_ID, EARLY_COUNT + 1].contains(id)) {
+        if id == EARLY_COUNT + 2 {
+            stream.send_frame(&build_frame(&api, id, None)).await;
+        }
+        let (_, request, _) = api.receive_call().await;
+        assert!(matches!(request, Request::Submit(Item::Batch(batch)) if batch.batch_id == id.to_string()));
+    }
+}
+
 #[tokio::test]
 async fn forged_submissions_use_up_only_their_own_budget() {
     let mut api = start_tls_api(|_| {}).await;
