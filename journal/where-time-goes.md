@@ -356,6 +356,43 @@ Do they beat 0.4.0 on 151 machines of 2 cores, under churn and with f frozen vot
 The delay estimates have changed, and the scripts of these runs are now in [benchmarks/hosts](../benchmarks/README.md#many-hosts). At 150,000 single payments a second for 60 s, which stage waits, and what ends each view?
 That load needs about 140 cores, and its tail comes from the differences between hosts. So 0.5.0 and each change alternate on the same 31 machines of 8 cores.
 
+### Result (ms)
+
+All machines had IFMA. One run for each column, in this order. The last two had the fixes of [slow leaders](bugs/slow-leader-keeps-its-term.md) and [busy lanes](bugs/busy-lanes-wait.md) against 0.5.0. No run had a violation or an unanswered batch.
+
+| | 3cda72f7, 40 s, the machines' first run | 3cda72f7, 12 s | 0.5.0, 30 s | With the fixes, 60 s | 0.5.0, 60 s |
+|---|---|---|---|---|---|
+| p50 / p99, against the limit of 63 | 130 / 867 | 125 / 188 | 115 / 252 | 114 / 323 | 129 / 358 |
+| A typical batch: outbox, proposal, data, execution, prepare, sync, commit | 0, 57, 5, 4, 21, 7, 22 | 0, 63, 2, 1, 21, 5, 22 | 0, 56, 3, 3, 18, 6, 20 | 0, 50, 3, 3, 21, 5, 23 | 0, 59, 4, 3, 22, 6, 23 |
+| The slowest 1% | 125, 499, 52, 46, 44, 37, 74 | 6, 115, 9, 5, 27, 7, 20 | 1, 156, 11, 9, 18, 24, 17 | 1, 215, 29, 27, 18, 19, 19 | 0, 272, 10, 11, 29, 18, 28 |
+| The median block is executed at half / 90% / the last of the machines | 20 / 44 / never | 19 / 26 / 43 | 19 / 29 / 58 | 19 / 36 / 219 | |
+| Committed | 74 / 79 / never | 68 / 70 / 75 | 66 / 69 / 77 | 69 / 74 / 219 | |
+| The median node's cores: all; pool; ordering; executor | 2.5; 1.02; 0.51; 0.30 | 2.3; 0.96; 0.47; 0.26 | 2.4; 1.02; 0.49; 0.26 | 2.4; 0.95; 0.44; 0.27 | 2.5 |
+| The median machine's cores, working / idle | 3.6 / 3.5 | 3.3 / 3.7 | 3.6 / 3.6 | 3.4 / 3.5 | 3.6 / 3.5 |
+| Stolen cores, median / 90% / worst | 0.6 / 2.0 / 3.7 | 0.7 / 1.7 / 2.7 | 0.5 / 1.7 / 2.4 | 0.4 / 2.2 / 3.0 | 0.4 / 2.8 / 4.4 |
+| Mbit/s, median / busiest; disk busy | 170 / 736; 15% | 141 / 834; 11% | 140 / 805; 13% | 166 / 925; 14% | |
+
+- **These machines carry 0.5.0 far better than those of question 14,** which lacked IFMA: 129 / 358 against 216 / 1,442.
+- **The first run's p99 is its first four seconds.** The kernel then took 2 cores, probably for the first touch of the virtual machines' memory. No later run began like that, so a warm-up run now comes first.
+- **The leader's host decides the rest.** In both runs of 60 s, over 80% of the slowest 1% fell into one second in which starved hosts led.
+- **The leader's single job is no limit here.** Its execution took 4 to 10 ms of each 15. So a queue of its jobs, which needs another salt, was not built.
+- **A voter that lags throttled the two largest banks' lanes,** and then lost its connections to them every 6 s.
+- The client and the node's stages before admission and after the commit add about 10 ms.
+
+A change of the node alone can be compared within one run: half of the hosts get it, and then the other half. The figure is a host's mean time from a block's cut to its execution, as the median of the seconds with 0.5 to 1.5, 1.5 to 2.5 and 2.5 to 3.5 stolen cores.
+
+| Attempt, two runs of 14 s each | Without | With |
+|---|---|---|
+| No helpers for the executor | 3.6, 5.0, 22.5 | 2.8, 6.5, 17.6 |
+| The pool and the store at nice 8 | 3.5, 8.3, 11.7 | 3.9, 6.3, 12.8 |
+| Three threads in the pool, and parts of 256 batches | 2.6, 5.7, 6.7 | 2.8, 4.1, 11.8 |
+
+None gained. In one run with nice 8, the largest bank's host lost 4 cores, and its bank had a p99 of 3.3 s.
+
+## Question 17
+
+Do the fixes hold row 20's latency and row 36's waits in three alternating runs of full length, and is peak no worse? Other machines answer that, so that the thresholds of question 16 meet hosts which they were not chosen on.
+
 ## What stands in the way
 
 The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 3.4 times that, and p99 2.8 to 5.6 times in short runs and over 20 times in those of a minute.
