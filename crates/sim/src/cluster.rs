@@ -13,6 +13,7 @@ use crate::{
     keys::get_genesis,
     network::Network,
     node::{Input, Node},
+    processor::SharedCores,
     tail::Timeline,
     transport::TransportEvent,
     violation::require,
@@ -141,6 +142,7 @@ pub struct Cluster {
     pub(crate) nodes: Vec<Node>,
     /// The banks without a simulated node that motions may register.
     pub(crate) absent_banks: foldhash::HashSet<meridel_types::BankId>,
+    pub(crate) shared_cores: SharedCores,
     pub(crate) network: Network,
     pub(crate) clients: Clients,
     /// The awaited protocol step, and the node that has taken it.
@@ -170,6 +172,7 @@ impl Cluster {
             random: Random::seed_from_u64(seed),
             nodes: Vec::new(),
             absent_banks: Default::default(),
+            shared_cores: SharedCores::default(),
             network: Network::default(),
             clients: Clients::default(),
             trigger: None,
@@ -192,6 +195,11 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// Makes the turns of all nodes compete for `core_count` cores, as on one machine.
+    pub fn share_cores(&mut self, core_count: usize) {
+        self.shared_cores = SharedCores::new(core_count);
     }
 
     pub fn get_time_us(&self) -> u64 {

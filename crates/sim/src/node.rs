@@ -283,7 +283,9 @@ impl Cluster {
             self.poll_node(node)?;
         }
         let Node { processor, capacity, usage, .. } = &mut self.nodes[node];
-        usage.processor_ns += processor.finish_turn(self.now_us, capacity.processor_cost_percent);
+        let duration_ns = processor.finish_turn(self.now_us, capacity.processor_cost_percent);
+        processor.wait_for_core(duration_ns, &mut self.shared_cores);
+        usage.processor_ns += duration_ns;
         Ok(())
     }
 

@@ -41,6 +41,19 @@ fn read_meter_ns() -> u64 {
     WorkUnit::ALL.into_iter().map(|unit| unit.get_count() * get_unit_cost_ns(unit)).sum()
 }
 
+/// The cores of one machine that runs all nodes. They serve whole turns in their order.
+#[derive(Debug, Default)]
+pub(crate) struct SharedCores {
+    /// Empty if each node has its own core.
+    free_ns: Vec<u64>,
+}
+
+impl SharedCores {
+    pub fn new(core_count: usize) -> Self {
+        Self { free_ns: vec![0; core_count] }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Processor {
     /// The cost of the current turn so far, on the reference machine.
@@ -72,6 +85,14 @@ impl Processor {
         let duration_ns = self.get_elapsed_ns(cost_percent);
         (self.turn_cost_ns, self.free_ns) = (0, self.free_ns.max(start_us * 1_000) + duration_ns);
         duration_ns
+    }
+
+    /// Delays the turn that has just ended, which took `duration_ns`, until one of `cores` is free.
+    pub fn wait_for_core(&mut self, duration_ns: u64, cores: &mut SharedCores) {
+        if let Some(core_free_ns) = cores.free_ns.iter_mut().min() {
+            self.free_ns = self.free_ns.max(*core_free_ns + duration_ns);
+            *core_free_ns = self.free_ns;
+        }
     }
 
     /// Applies a new cost to what is left of the previous turn.
