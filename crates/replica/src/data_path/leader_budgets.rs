@@ -1,7 +1,11 @@
 //! What limits the load on the leader in an epoch without lanes. Both budgets react within one round trip,
 //! because a block or a backlog that outlasts the view timeout is sent again in the next view.
 
+use crate::data_path::timing::Timing;
+
 const MIN_BLOCK_BYTES: u64 = 8 << 10;
+/// A block exceeds its budget by its last batch.
+const SMALL_BLOCK_BYTES: u64 = MIN_BLOCK_BYTES + (1 << 10);
 /// The next leader knows nothing about its link, so a failed view leads back here.
 const INITIAL_BLOCK_BYTES: u64 = 16 << 10;
 const MAX_BLOCK_BYTES: u64 = 4 << 20;
@@ -13,19 +17,36 @@ pub(crate) const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
 /// The leader accepts as much of each origin.
 pub(crate) const MAX_WINDOW_BYTES: u64 = 2 << 20;
 
+/// A block that has got its prepare certificate.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PreparedBlock {
+    pub height: u64,
+    pub byte_count: u64,
+    pub wait_us: u64,
+    /// Only the leader's wait includes the way to the voters.
+    pub is_own: bool,
+}
+
 /// The size of the leader's blocks in one view. It follows the time that they take to be prepared.
+/// See journal/busy-processors.md.
 #[derive(Debug)]
 pub(crate) struct BlockBudget {
     byte_count: u64,
     /// The part of a wait that no smaller block removes.
     min_wait_us: u64,
+    /// The same on busy processors: the wait of the last small block without overlap, or a shorter one since.
+    fixed_wait_us: u64,
+    /// 0 until the view's first certificate.
     last_wait_us: u64,
     last_block_bytes: u64,
     /// How many full blocks may lack their certificate.
     depth: u64,
-    /// Overlap hides distance, but the processing of each block delays the others, and so shrinks the budget or ends
-    /// the view. This follows the greatest part of any wait that the distance at that time has explained.
-    max_depth: u64,
+    /// Busy processors delay pings too.
+    min_distance_us: u64,
+    /// The height of the block whose commit votes are being timed, and the time of its prepare certificate.
+    timed_block: Option<(u64, u64)>,
+    /// The last such time. That phase carries no payload, so only processors or queues make it exceed the distance.
+    commit_phase_us: Option<u64>,
 }
 
 impl Default for BlockBudget {
@@ -33,10 +54,13 @@ impl Default for BlockBudget {
         Self {
             byte_count: INITIAL_BLOCK_BYTES,
             min_wait_us: u64::MAX,
+            fixed_wait_us: 0,
             last_wait_us: 0,
             last_block_bytes: 0,
             depth: 1,
-            max_depth: 1,
+            min_distance_us: u64::MAX,
+            timed_block: None,
+            commit_phase_us: None,
         }
     }
 }
@@ -47,12 +71,23 @@ impl BlockBudget {
         Self { byte_count: self.byte_count.max(INITIAL_BLOCK_BYTES), ..Self::default() }
     }
 
-    pub fn get_byte_count(&self) -> u64 {
-        self.byte_count
+    /// The view timeout's `backoff_factor` divides the size with which a view starts.
+    pub fn get_byte_count(&self, backoff_factor: u64) -> u64 {
+        if self.last_wait_us == 0 { self.byte_count / backoff_factor } else { self.byte_count }
     }
 
     pub fn get_depth(&self) -> u64 {
-        self.depth.min(self.max_depth)
+        self.depth
+    }
+
+    /// Returns how many full blocks `distance_us` justifies at once. Overlap hides distance, but on busy processors each
+    /// block delays the others, and so shrinks the budget or ends the view.
+    pub fn compute_max_depth(&self, distance_us: u64, now_us: u64) -> u64 {
+        let open_us = self.timed_block.map_or(0, |(_, prepared_us)| now_us - prepared_us);
+        let phase_us = self.commit_phase_us.unwrap_or(self.last_wait_us).max(open_us).max(1);
+        // Distant voters have processors of their own, which two blocks keep busy.
+        let is_distant = self.min_distance_us / 2 >= self.min_wait_us / 3;
+        (2 * MAX_DEPTH * distance_us / phase_us).clamp(1 + u64::from(is_distant), MAX_DEPTH)
     }
 
     /// Returns the time that a block of `block_bytes` takes to be prepared if bytes are the bottleneck.
@@ -60,28 +95,41 @@ impl BlockBudget {
         self.last_wait_us * (block_bytes + MIN_BLOCK_BYTES) / (self.last_block_bytes + MIN_BLOCK_BYTES)
     }
 
-    pub fn record_prepared_block(
-        &mut self,
-        block_bytes: u64,
-        wait_us: u64,
-        distance_us: u64,
-        timeout_us: u64,
-    ) {
-        let wait_us = wait_us.max(1);
-        self.max_depth = self.max_depth.max(2 * MAX_DEPTH * distance_us / wait_us);
-        (self.min_wait_us, self.last_wait_us) = (self.min_wait_us.min(wait_us), wait_us);
-        // A batch takes three block times, which must be within the target of `HandoffWindow`.
-        let target_us = (timeout_us * 3 / 5).max(self.min_wait_us * 5 / 4);
-        self.last_block_bytes = block_bytes;
-        if 2 * block_bytes >= self.byte_count && wait_us <= target_us {
-            self.depth = MAX_DEPTH.min(self.depth + 1);
-        }
-        let fitting_bytes = (block_bytes * target_us / wait_us).min(2 * block_bytes);
-        let byte_count = match wait_us <= target_us {
-            true => self.byte_count.max(fitting_bytes),
-            false => fitting_bytes.clamp(self.byte_count / 2, self.byte_count),
+    pub fn record_commit(&mut self, height: u64, now_us: u64) {
+        let timed_block = self.timed_block.take_if(|(timed_height, _)| *timed_height <= height);
+        self.commit_phase_us =
+            timed_block.map(|(_, prepared_us)| now_us - prepared_us).or(self.commit_phase_us);
+    }
+
+    pub fn record_prepared_block(&mut self, block: PreparedBlock, backoff_factor: u64, timing: &Timing) {
+        let &Timing { now_us, round_trip_us: distance_us, timeout_us, .. } = timing;
+        let (block_bytes, wait_us) = (block.byte_count, block.wait_us.max(1));
+        let budget_bytes = self.get_byte_count(backoff_factor);
+        (self.last_block_bytes, self.last_wait_us) = (block_bytes, wait_us);
+        self.min_wait_us = self.min_wait_us.min(wait_us);
+        self.min_distance_us = self.min_distance_us.min(distance_us);
+        let max_depth = self.compute_max_depth(distance_us, now_us);
+        self.timed_block.get_or_insert((block.height, now_us));
+        self.fixed_wait_us = match block_bytes <= SMALL_BLOCK_BYTES {
+            _ if max_depth > 1 => 0,
+            true => wait_us,
+            false => self.fixed_wait_us.min(wait_us),
         };
-        self.byte_count = byte_count.clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+        // A batch takes three block times, which must be within the target of `HandoffWindow`. But half of each
+        // wait must serve the payload, as far as the commit timer allows.
+        let target_us = (timeout_us * 3 / 5)
+            .max(self.min_wait_us * 5 / 4)
+            .max((2 * self.fixed_wait_us).min(timeout_us * backoff_factor * 9 / 10));
+        let is_timely = wait_us <= target_us;
+        self.depth = max_depth.min(self.depth + u64::from(is_timely && 2 * block_bytes >= budget_bytes));
+        // With overlap, the depth grows too.
+        let growth_factor = if block.is_own && max_depth == 1 { 4 } else { 2 };
+        let fitting_bytes = (block_bytes * target_us / wait_us).min(growth_factor * block_bytes);
+        let byte_count = match is_timely {
+            true => budget_bytes.max(fitting_bytes),
+            false => fitting_bytes.clamp(budget_bytes / 2, budget_bytes),
+        };
+        self.byte_count = byte_count.clamp(MIN_BLOCK_BYTES / backoff_factor, MAX_BLOCK_BYTES);
     }
 }
 
@@ -146,31 +194,57 @@ impl HandoffWindow {
 mod tests {
     use super::*;
 
+    /// Records a leader's block that is prepared after `wait_us`, and commits `commit_us` later.
+    fn record_block(
+        budget: &mut BlockBudget,
+        byte_count: u64,
+        [wait_us, commit_us]: [u64; 2],
+        timing: Timing,
+    ) {
+        budget.record_prepared_block(
+            PreparedBlock { height: 1, byte_count, wait_us, is_own: true },
+            1,
+            &timing,
+        );
+        budget.record_commit(1, commit_us);
+    }
+
+    fn build_timing(round_trip_us: u64, timeout_us: u64) -> Timing {
+        Timing { round_trip_us, timeout_us, ..Timing::default() }
+    }
+
     #[test]
     fn a_block_budget_follows_the_prepare_time() {
-        // The size and the wait of a block after an empty one that took 40 ms, and the expected budget.
-        for (block_bytes, wait_us, expected) in [
-            (1_000, 40_000, INITIAL_BLOCK_BYTES),
-            (16_000, 40_000, 32_000),
-            (16_000, 80_000, 20_000),
-            (16_000, 160_000, 10_000),
-            (1_000, 900_000, INITIAL_BLOCK_BYTES / 2),
+        // The distance, the size and the wait of a block after an empty one that took 40 ms, and the expected budget.
+        for (distance_us, block_bytes, wait_us, expected) in [
+            (0, 1_000, 40_000, INITIAL_BLOCK_BYTES),
+            (0, 16_000, 20_000, 64_000),
+            (30_000, 16_000, 40_000, 32_000),
+            (0, 16_000, 80_000, 20_000),
+            (0, 16_000, 160_000, 10_000),
+            (0, 1_000, 900_000, INITIAL_BLOCK_BYTES / 2),
         ] {
-            let mut budget = BlockBudget::default();
-            budget.record_prepared_block(0, 40_000, 0, 166_667);
-            budget.record_prepared_block(block_bytes, wait_us, 0, 166_667);
-            assert_eq!(budget.get_byte_count(), expected, "{block_bytes} {wait_us}");
+            let (mut budget, timing) = (BlockBudget::default(), build_timing(distance_us, 166_667));
+            record_block(&mut budget, 0, [40_000; 2], timing);
+            record_block(&mut budget, block_bytes, [wait_us; 2], timing);
+            assert_eq!(budget.get_byte_count(1), expected, "{block_bytes} {wait_us}");
         }
     }
 
     /// Returns the bytes a second of a backlogged leader, if a block waits for the processing of all that overlap.
-    fn measure_rate(distance_us: u64, processing_us: u64) -> u64 {
-        let (mut budget, mut rate) = (BlockBudget::default(), 0);
-        budget.record_prepared_block(0, 2 * distance_us + processing_us, distance_us, 450_000);
+    /// `idle_us` is the processing of the first block.
+    fn measure_rate(distance_us: u64, idle_us: u64, processing_us: u64) -> u64 {
+        let (mut budget, mut rate, timing) = (BlockBudget::default(), 0, build_timing(distance_us, 450_000));
+        record_block(&mut budget, 0, [2 * distance_us + idle_us; 2], timing);
         for _ in 0..100 {
-            let (depth, block_bytes) = (budget.get_depth(), budget.get_byte_count());
+            let (depth, block_bytes) = (budget.get_depth(), budget.get_byte_count(1));
             let wait_us = 2 * distance_us + depth * (processing_us + block_bytes);
-            budget.record_prepared_block(block_bytes, wait_us, distance_us, 450_000);
+            record_block(
+                &mut budget,
+                block_bytes,
+                [wait_us, 2 * distance_us + depth * processing_us],
+                timing,
+            );
             rate = (7 * rate + depth * block_bytes * 1_000_000 / wait_us) / 8;
         }
         rate
@@ -178,24 +252,60 @@ mod tests {
 
     #[test]
     fn overlapping_blocks_do_not_shrink_the_budget_of_busy_processors() {
-        for (distance_us, processing_us) in [(5_000, 70_000), (30_000, 1_000)] {
-            let rate = measure_rate(distance_us, processing_us);
+        for (distance_us, idle_us, processing_us) in
+            [(5_000, 70_000, 70_000), (30_000, 1_000, 1_000), (10_000, 5_000, 70_000)]
+        {
+            let rate = measure_rate(distance_us, idle_us, processing_us);
             assert!(rate >= 600_000, "{rate} bytes a second at {distance_us} and {processing_us} us");
         }
     }
 
     #[test]
-    fn blocks_overlap_only_as_far_as_distance_explains_their_wait() {
-        // The distance before a load and under it, and the expected depth. Busy processors delay pings too.
-        for (idle_distance_us, distance_us, expected) in
-            [(500, 18_000, 1), (500, 500, 1), (18_000, 18_000, 4)]
-        {
+    fn a_fixed_wait_above_the_target_does_not_shrink_the_budget() {
+        let rate = measure_rate(0, 40_000, 280_000);
+        assert!(rate >= 300_000, "{rate} bytes a second");
+    }
+
+    #[test]
+    fn blocks_overlap_only_as_far_as_distance_explains_their_commit_phase() {
+        // The distance before a load and under it, the commit phase, and the expected depth. Busy processors delay pings too.
+        for (idle_distance_us, distance_us, commit_us, expected) in [
+            (500, 18_000, 150_000, 1),
+            (500, 500, 36_000, 1),
+            (18_000, 18_000, 36_000, 4),
+            (18_000, 18_000, 150_000, 1),
+            (30_000, 30_000, 300_000, 2),
+            (30_000, 2_000, 300_000, 1),
+        ] {
             let mut budget = BlockBudget::default();
-            budget.record_prepared_block(0, 36_000, idle_distance_us, 450_000);
+            record_block(&mut budget, 0, [36_000, commit_us], build_timing(idle_distance_us, 450_000));
             for round in 1..=8 {
-                budget.record_prepared_block(budget.get_byte_count(), 150_000, distance_us, 450_000);
+                let block_bytes = budget.get_byte_count(1);
+                record_block(
+                    &mut budget,
+                    block_bytes,
+                    [150_000, commit_us],
+                    build_timing(distance_us, 450_000),
+                );
                 assert_eq!(budget.get_depth(), expected.min(round + 1), "{distance_us} us: {budget:?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_backoff_reduces_only_the_first_and_the_least_size() {
+        let mut budget = BlockBudget::default();
+        assert_eq!(budget.get_byte_count(4), INITIAL_BLOCK_BYTES / 4);
+        // The wait of a full block, and the expected budget after eight of them.
+        for (wait_us, expected) in
+            [(100_000, 1 << 20), (9_000_000, 4 << 10), (9_000_000, MIN_BLOCK_BYTES / 4)]
+        {
+            for _ in 0..8 {
+                let block =
+                    PreparedBlock { height: 1, byte_count: budget.get_byte_count(4), wait_us, is_own: false };
+                budget.record_prepared_block(block, 4, &build_timing(0, 450_000));
+            }
+            assert_eq!(budget.get_byte_count(4), expected, "{wait_us} us");
         }
     }
 

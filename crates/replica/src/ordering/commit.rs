@@ -37,6 +37,7 @@ impl<S: Store> Replica<S> {
         {
             self.view.is_root_pulled = block.lanes.is_none();
             self.record_commit_wait(block.received_us);
+            self.view.block_budget.record_commit(certificate.header.height, self.now.monotonic_us);
         }
         for block in &mut blocks {
             self.measure_latency(block);

@@ -13,6 +13,7 @@ use crate::{
         lanes::{CutLimits, RangeContent, Skip},
         load_meter::compute_distance_bytes,
         staging::omit_staged_batches,
+        timing::Timing,
     },
     execution::{AssembledBlock, BlockInput, JobPurpose, ProposalSlot},
     ordering::{
@@ -29,8 +30,18 @@ const LOCAL_BACKLOG_BYTES: usize = 192 << 10;
 const PREVIEW_SIZE_FACTOR: u64 = 4;
 
 impl<S: Store> Replica<S> {
+    /// Returns the timing that decides whether blocks overlap. Without lanes its distance omits late commits, because
+    /// overlap on busy processors causes them.
+    pub(crate) fn get_overlap_timing(&self) -> Timing {
+        let timing = self.get_timing();
+        match self.has_lanes() {
+            true => timing,
+            false => Timing { round_trip_us: self.peers.get_pinged_distance_us(), ..timing },
+        }
+    }
+
     pub(crate) fn choose_block_interval_us(&self) -> u64 {
-        self.pacing.choose_interval_us(&self.config.settings, &self.get_timing())
+        self.pacing.choose_interval_us(&self.config.settings, &self.get_overlap_timing())
     }
 
     /// Returns `None` unless this node leads, and may propose.
@@ -69,11 +80,15 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    fn get_block_budget_bytes(&self) -> u64 {
+        self.view.block_budget.get_byte_count(self.pacemaker.get_commit_backoff_factor())
+    }
+
     fn choose_depth(&self) -> u64 {
-        let depth = self.pacing.choose_depth(&self.config.settings, &self.get_timing());
+        let depth = self.pacing.choose_depth(&self.config.settings, &self.get_overlap_timing());
         let has_full_block = !self.has_lanes()
             && self.config.settings.window.is_none()
-            && self.carrier.get_byte_count() as u64 >= self.view.block_budget.get_byte_count()
+            && self.carrier.get_byte_count() as u64 >= self.get_block_budget_bytes()
             && (self.peers.is_wide_area() || self.carrier.get_byte_count() >= LOCAL_BACKLOG_BYTES);
         if has_full_block { depth.max(self.view.block_budget.get_depth()) } else { depth }
     }
@@ -99,10 +114,7 @@ impl<S: Store> Replica<S> {
         let budget_bytes = match self.has_lanes() {
             true if !self.inline_work.can_propose_items(unprepared_items) => 0,
             true => 2 * self.inline_work.compute_item_budget_bytes(self.pacemaker.has_recent_failure()),
-            false => {
-                (self.view.block_budget.get_byte_count() / self.pacemaker.get_commit_backoff_factor())
-                    as usize
-            }
+            false => self.get_block_budget_bytes() as usize,
         };
         // A motion may close the epoch, so it waits until the origins have had a round trip to hand off again.
         let is_epoch_new = self.uses_relays() && self.view.number == 0 && self.epoch.highest.is_none();

@@ -9,6 +9,7 @@ use meridel_types::{
 
 use crate::{
     Channel, Fallible, Message, Progress, Replica, Store, Vote,
+    data_path::leader_budgets::PreparedBlock,
     ordering::{
         chain::{BlockKey, compute_block_key, get_parent_key},
         vote_window::VoteAge,
@@ -218,12 +219,11 @@ impl<S: Store> Replica<S> {
             self.pacing.record_prepared_block(wait_us, block.byte_count, &timing);
             let sent_bytes =
                 block.byte_count.saturating_sub(self.staging.count_proposed_bytes(certificate.header.height));
-            self.view.block_budget.record_prepared_block(
-                sent_bytes as u64,
-                wait_us,
-                self.peers.get_distance_us(),
-                timing.timeout_us,
-            );
+            let (height, is_own) = (certificate.header.height, self.is_leader());
+            let prepared = PreparedBlock { height, byte_count: sent_bytes as u64, wait_us, is_own };
+            let (backoff_factor, timing) =
+                (self.pacemaker.get_commit_backoff_factor(), self.get_overlap_timing());
+            self.view.block_budget.record_prepared_block(prepared, backoff_factor, &timing);
             self.add_to_counter("prepare_wait_us", wait_us);
             self.count_event("prepare_certificates");
             self.adjust_credit();

@@ -100,8 +100,9 @@ impl<S: Store> Replica<S> {
         let (now_us, timeout_us) = (self.now.monotonic_us, self.compute_base_timeout_us());
         let Self { epoch, peers, activity, view, .. } = self;
         let members = KnownMembers { epoch, peers, activity, now_us, timeout_us };
-        // An exchange saves two hops between sites. Within one site it would only add messages.
-        let has_exchange = peers.is_wide_area();
+        // An exchange saves two hops between sites. Within one site, or on busy processors, it would only add work.
+        let has_exchange = peers.is_wide_area()
+            && view.block_budget.compute_max_depth(peers.get_pinged_distance_us(), now_us) > 1;
         view.deliveries.send_message(message, recipients, (relay_count, has_exchange), &members, now_us);
         self.perform_delivery_outputs();
     }

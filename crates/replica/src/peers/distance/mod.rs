@@ -126,6 +126,11 @@ impl Peer {
 }
 
 impl Peers {
+    /// Returns the distance without the raise for late commits.
+    pub fn get_pinged_distance_us(&self) -> u64 {
+        self.pinged_distance_us
+    }
+
     pub(super) fn update_quorum_distance(&mut self, epoch: &EpochState, now_us: u64) {
         let voters = epoch.other_voters.iter().filter_map(|bank| self.find_peer(*bank));
         // This node and all but f of the others form a quorum. A voter without a sample counts as near.
