@@ -28,6 +28,13 @@ use crate::{
 const LOCAL_BACKLOG_BYTES: usize = 192 << 10;
 /// A block with this many times the bytes of the smallest job takes about a millisecond, which pays for a preview.
 const PREVIEW_SIZE_FACTOR: u64 = 4;
+/// About the Ed25519 signatures of 43 voters' two quorums.
+const MAX_DIRECT_JUSTIFICATION_BYTES: usize = 4 << 10;
+
+/// A direct copy depends on no relay, but one for each member can outlast the view on a slow link.
+fn needs_relays(justification: &Justification) -> bool {
+    borsh::object_length(justification).is_ok_and(|byte_count| byte_count > MAX_DIRECT_JUSTIFICATION_BYTES)
+}
 
 impl<S: Store> Replica<S> {
     /// Returns the timing that decides whether blocks overlap. Without lanes its distance omits late commits, because
@@ -97,11 +104,10 @@ impl<S: Store> Replica<S> {
         let mut selection = BlockInput { time_ms: self.now.unix_ms, ..BlockInput::default() };
         let Some(ledger) = self.chain.find_ledger(parent_key) else { return Ok(selection) };
         let (is_halted, timing) = (ledger.is_halted(), self.get_timing());
-        // Relays drop a justification, so a first block with one goes to everyone and must be small.
-        let is_sent_directly =
-            self.view.proposer.is_first_block() && self.view.number > 0 && self.uses_relays();
+        // Every voter waits for a block with a justification, which may go to each directly. So it must be small.
+        let opens_view = self.view.proposer.is_first_block() && self.view.number > 0 && self.uses_relays();
         if ledger.is_closing()
-            || is_sent_directly
+            || opens_view
             || !self.chain.has_capacity_for_work(parent_key, self.view.number)
         {
             return Ok(selection);
@@ -293,7 +299,7 @@ impl<S: Store> Replica<S> {
             let proposal =
                 Proposal { payload: inline, justification: proposal.justification.clone(), ..**proposal };
             self.send_to_voters(Message::Cut(Arc::new(Cut { proposal, ranges, credit_bytes })));
-        } else if self.view.proposer.is_first_block() && self.view.number > 0 {
+        } else if proposal.justification.as_ref().is_some_and(|justification| !needs_relays(justification)) {
             self.send_message(self.epoch.collect_other_members(), Message::Proposal(Arc::clone(proposal)));
         } else {
             let hashes = self.staging.record_proposal(proposal, self.now.monotonic_us);

@@ -26,6 +26,17 @@ impl From<&VerifiedJustification> for Justification {
     }
 }
 
+/// Returns the copy of a stored `proposal` that another node can attach.
+pub(crate) fn add_justification(
+    proposal: &Arc<Proposal>,
+    justification: Option<&VerifiedJustification>,
+) -> Arc<Proposal> {
+    match justification.map(Justification::from) {
+        None => Arc::clone(proposal),
+        justification => Arc::new(Proposal { justification, ..Proposal::clone(proposal) }),
+    }
+}
+
 impl<S: Store> Replica<S> {
     pub(crate) fn handle_proposal(
         &mut self,
@@ -196,13 +207,7 @@ impl<S: Store> Replica<S> {
             None => Arc::clone(proposal),
         };
         if self.lanes.is_active() && !self.log.is_replaying() {
-            let justification = justification.as_ref().map(Justification::from);
-            let copy = justification.map_or_else(
-                || Arc::clone(&stripped),
-                |justification| {
-                    Arc::new(Proposal { justification: Some(justification), ..Proposal::clone(&stripped) })
-                },
-            );
+            let copy = add_justification(&stripped, justification.as_ref());
             self.feed_observer(&header, Message::Proposal(Arc::clone(&copy)));
             let (displaced, displaced_bytes) =
                 self.pulls.keep_block(key, copy, contents.unwrap_or_default(), byte_count);

@@ -284,6 +284,11 @@ impl Deliveries {
         }
     }
 
+    /// Returns true while relays carry a block with a justification.
+    pub fn is_relaying_first_block(&self) -> bool {
+        self.pending.iter().any(|delivery| matches!(&delivery.message, Relayed::Proposal(proposal) if proposal.justification.is_some()))
+    }
+
     pub fn is_idle(&self) -> bool {
         self.pending.is_empty()
     }

@@ -133,6 +133,7 @@ impl<S: Store> Replica<S> {
             committed_us: self.view.publishing.get_committed_us(),
             min_rank: self.view.build_vote_window(&self.chain).compute_floor(),
             is_behind_first_block: view > 0
+                && !self.view.deliveries.is_relaying_first_block()
                 && self.epoch.signer.get_highest().get_rank() < Rank { view, height: 1 },
         };
         let mut due = None;

@@ -8,7 +8,7 @@ use meridel_types::{BankId, Certificate, Header, Rank, Statement, StatementKind,
 use crate::{
     Aggregate, Channel, Fallible, Message, Relay, Relayed, Replica, Store, Vote,
     data_path::staging::omit_staged_batches,
-    ordering::chain::compute_block_key,
+    ordering::{chain::compute_block_key, proposals::add_justification},
     overlay::{
         collector::{DueVotes, Member},
         groups::Content,
@@ -77,7 +77,8 @@ impl<S: Store> Replica<S> {
         let Some(block) = self.chain.find_block(compute_block_key(header)).filter(|_| is_from_leader) else {
             return Ok(disposition);
         };
-        let message = omit_staged_batches(&block.proposal, &relay.message.list_staged_hashes()).to_message();
+        let proposal = add_justification(&block.proposal, block.justification.as_ref());
+        let message = omit_staged_batches(&proposal, &relay.message.list_staged_hashes()).to_message();
         self.view.groups.record_peers(rank, peers);
         if self.serve_members(header, Content::Block, recipients, max_size, message) {
             self.count_event("relayed_blocks");
