@@ -152,6 +152,24 @@ fn sixty_five_voters_on_10_mbit_s_carry_their_load_again_after_a_pause_of_the_le
     Ok(())
 }
 
+/// 64 direct copies of two Ed25519 quorums take longer than the view timeout. See journal/bugs/first-block-outlasts-view.md.
+#[test]
+fn the_next_leader_of_sixty_five_voters_on_10_mbit_s_commits_soon_after_a_crash() -> TestResult {
+    let options = LoadOptions { voter_count: 65, link_mbit_s: Some(10), ..LoadOptions::default() };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    let view = cluster.find_status(64).unwrap().view;
+    cluster.crash_node(cluster.get_leader());
+    cluster.submit_load_batch(64, 10);
+    let start_us = cluster.get_time_us();
+    while cluster.get_ledger_size() == 0 {
+        assert!(cluster.get_time_us() < start_us + 400 * MILLISECOND_US, "no commit in 400 ms");
+        cluster.run_for(MILLISECOND_US)?;
+    }
+    assert_eq!(cluster.find_status(64).unwrap().view, view + 1);
+    Ok(())
+}
+
 /// The load is half of what the links allow. See journal/bugs/unstaged-batches-end-views.md.
 #[test]
 #[should_panic(expected = "for its receipt on 10 Mbit/s")]

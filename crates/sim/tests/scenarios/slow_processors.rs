@@ -1,7 +1,10 @@
 //! Voters without lanes whose processors cannot carry the load. See journal/bugs/handoffs-wait-under-overload.md.
 
 use meridel_replica::VoteRouting;
-use meridel_sim::{Capacity, LoadOptions, LoadReport, MILLISECOND_US, PROGRESS_TIMEOUT_US, Violation};
+use meridel_sim::{
+    Capacity, ClusterConfig, LoadOptions, LoadReport, MILLISECOND_US, PROGRESS_TIMEOUT_US, Violation,
+};
+use meridel_types::SignatureScheme;
 
 use crate::support::*;
 
@@ -40,6 +43,28 @@ fn the_excess_is_refused_and_the_rate_recovers_once_the_processors_are_fast_agai
         "{report}"
     );
     assert!(recovered.latencies.max_us < 100 * MILLISECOND_US, "{report}");
+    Ok(())
+}
+
+/// An empty block takes these cores longer than the budget's usual target. See journal/busy-processors.md.
+#[test]
+fn half_of_the_load_commits_on_shared_cores_that_any_block_keeps_busy() -> TestResult {
+    let options = LoadOptions {
+        voter_count: 41,
+        vote_routing: Some(VoteRouting::Relays),
+        site_count: 1,
+        link_mbit_s: None,
+        processor_cost_percent: 250,
+        batches_per_s: 300,
+        duration_s: 8,
+        ..LoadOptions::default()
+    };
+    let config = ClusterConfig { signature_scheme: SignatureScheme::Bls12381, ..options.build_config() };
+    let mut cluster = options.build_cluster_from(config);
+    cluster.share_cores(3);
+    let report = cluster.run_load(&options, |_, _| Ok(()))?;
+    assert!(2 * report.total.receipt_count >= report.total.submitted_count, "{report}");
+    assert_eq!(report.total.unanswered_count, 0, "{report}");
     Ok(())
 }
 
