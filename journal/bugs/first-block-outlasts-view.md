@@ -1,0 +1,20 @@
+# On slow links, a view's first block outlasted the view
+
+**Found** by a model tester: a minute after one pause of their leader, 65 voters on 10 Mbit/s still changed views. The simulator showed it on 2 of 8 seeds.
+
+**Cause.** A view's first block went directly to every member, because relays dropped its justification. With Ed25519, that has two quorums of signatures: 6.5 kB for 65 voters, and 420 kB in all.
+Its certificate took 395 to 457 ms, against a timeout of 315 ms. In a view that survived, the next blocks waited behind those copies, and the budget fell to its least size.
+
+**Fix.** A first block whose justification exceeds 4 KiB goes through relays, which attach the one that they have verified. It is repaired like any other block. Smaller ones, and thus those of BLS ledgers of a few hundred voters, still depend on no relay.
+
+Twenty of those voters pause for 4 s, at 30 batches/s. The run after the fix also had the [new block budget](../busy-processors.md), and two limits on overlap that were dropped later.
+
+| Six simulated seeds | Before | After |
+|---|---|---|
+| The first block's certificate, ms | 395 to 457 | 150 to 207 |
+| View changes | 8, 8, 5, 15, 7, 10 | 7, 4, 4, 4, 4, 4 |
+| Refused or unanswered of about 490 batches | 48, 54, 28, 203, 33, 94 | 37, 12, 32, 19, 22, 12 |
+
+**Cost.** With over 42 voters and Ed25519, a new view takes one more hop, and faulty relays can delay its first block by a repair.
+
+**Test.** `the_next_leader_of_sixty_five_voters_on_10_mbit_s_commits_soon_after_a_crash` allows 400 ms for the first commit. That takes 262 ms, and 507 ms with direct copies.
