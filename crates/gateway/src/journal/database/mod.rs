@@ -102,14 +102,7 @@ impl Database {
             .map_err(|error| describe_failure(path, error))?;
         let ((exit_sender, exit), sync_sender) = (oneshot::channel(), sender.clone());
         let run = move || {
-            let result = Worker::run_messages(
-                opened,
-                &files,
-                is_gateway,
-                limits.truncation_interval,
-                messages,
-                sync_sender,
-            );
+            let result = Worker::run_messages(opened, &files, is_gateway, limits, messages, sync_sender);
             let _ =
                 exit_sender.send(result.map_err(|error| describe_failure(files.get_database_path(), error)));
         };

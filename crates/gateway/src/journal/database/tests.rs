@@ -13,6 +13,7 @@ const SMALL_LIMITS: Limits = Limits {
     min_value_file_bytes: 1000,
     min_tombstone_count: 20,
     truncation_interval: std::time::Duration::from_secs(60),
+    busy_commit_interval: std::time::Duration::from_millis(3),
 };
 
 fn open_database(path: &Path, lock: Option<&GatewayLock>) -> (Database, DatabaseExit) {
@@ -146,6 +147,35 @@ async fn failed_operation_completes_nothing_of_its_group() {
     assert!(database.run_operation(fail).await.is_err() && exit.await.unwrap().is_err());
     assert_eq!(open_database(&path, None).0.run_operation(append_record).await.unwrap(), 1);
     assert!(start.elapsed() < LOCK_TIMEOUT, "the failed database has kept a lock");
+}
+
+#[tokio::test]
+async fn only_a_large_group_delays_the_next_commit() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal.sqlite");
+    let limits = Limits { busy_commit_interval: Duration::from_secs(3600), ..Limits::default() };
+    let (database, exit) = Database::open(&path, 5, None, limits, |_, _| Ok(())).unwrap();
+    let counter = CommitCounter::open(&path).unwrap();
+    // Each would wait for an hour if a small group delayed the next.
+    for _ in 0..3 {
+        database.run_operation(append_record).await.unwrap();
+    }
+    // The first operation holds the worker until the others are queued.
+    let (release_sender, release) = mpsc::channel();
+    drop(database.run_operation(move |_| Ok(release.recv()?)));
+    let mut large_group = Vec::from_iter(
+        (1..worker::LARGE_GROUP_OPERATION_COUNT).map(|_| database.run_operation(append_record)),
+    );
+    release_sender.send(()).unwrap();
+    large_group.pop().unwrap().await.unwrap();
+    let count = counter.read_count().unwrap();
+    for _ in 0..100 {
+        database.run_before_sync(append_record).await.unwrap();
+    }
+    assert_eq!(counter.read_count().unwrap(), count);
+    // The log is far below `small_memtable_bytes`, so closing commits nothing else.
+    close_database((database, exit)).await;
+    assert_eq!(counter.read_count().unwrap(), count + 1);
 }
 
 const LOG_COMMIT_COUNT: u64 = 10;

@@ -22,11 +22,11 @@ use super::{
 use crate::journal::{
     locks::{GatewayLock, LockTimeout, POLL_INTERVAL},
     records::Records,
-    store::{Files, Store},
+    store::{Files, Limits, Store},
 };
 
-/// While operations are queued, a group takes them for this long, since each commit writes several pages.
-const MIN_BUSY_GROUP_DURATION: Duration = Duration::from_millis(2);
+/// A group with this many operations starts `Limits::busy_commit_interval`. A payment has two or three.
+pub(super) const LARGE_GROUP_OPERATION_COUNT: usize = 16;
 /// After this time, a busy process lets another one take the lock.
 const MAX_LOCK_DURATION: Duration = Duration::from_millis(200);
 /// A gateway flushes at least this often, so that `meridel submit` has a short log to read.
@@ -46,6 +46,9 @@ pub struct Worker<'a> {
     /// SQLite's `data_version`, which changes when another connection commits.
     data_version: Option<i64>,
     last_flush: Instant,
+    busy_commit_interval: Duration,
+    /// A group takes operations at least until then.
+    next_commit: Instant,
     has_finished_job: bool,
     is_closing: bool,
 }
@@ -55,7 +58,7 @@ impl Worker<'_> {
         opened: OpenFiles,
         files: &Files,
         is_gateway: bool,
-        truncation_interval: Duration,
+        Limits { truncation_interval, busy_commit_interval, .. }: Limits,
         messages: mpsc::Receiver<Message>,
         sender: mpsc::Sender<Message>,
     ) -> Result<()> {
@@ -78,6 +81,8 @@ impl Worker<'_> {
                 checkpoints,
                 data_version: None,
                 last_flush: Instant::now(),
+                busy_commit_interval,
+                next_commit: Instant::now(),
                 has_finished_job: false,
                 is_closing: false,
             };
@@ -127,16 +132,21 @@ impl Worker<'_> {
                 ),
                 None => self.messages.recv().ok(),
             };
-            match message? {
-                Message::Operation(operation) => return Some(operation),
-                Message::JobEnd => self.has_finished_job = true,
-                Message::SyncEnd => {}
-                Message::Close => self.is_closing = true,
-            }
-            if waits {
-                return None;
+            let operation = self.handle_message(message?);
+            if waits || operation.is_some() {
+                return operation;
             }
         }
+    }
+
+    fn handle_message(&mut self, message: Message) -> Option<Operation> {
+        match message {
+            Message::Operation(operation) => return Some(operation),
+            Message::JobEnd => self.has_finished_job = true,
+            Message::SyncEnd => {}
+            Message::Close => self.is_closing = true,
+        }
+        None
     }
 
     /// Runs groups while it has operations, and returns the next one if it has had the lock for too long.
@@ -188,7 +198,13 @@ impl Worker<'_> {
             if let Some(operation) = next {
                 group.completions.push(operation(Records::new(self.connection, self.store))?);
             }
-            if start.elapsed() >= MIN_BUSY_GROUP_DURATION && self.syncer.is_idle()? {
+            let delay = self.next_commit.saturating_duration_since(Instant::now());
+            if !delay.is_zero() && !self.is_closing {
+                next =
+                    self.messages.recv_timeout(delay).ok().and_then(|message| self.handle_message(message));
+                continue;
+            }
+            if start.elapsed() >= self.busy_commit_interval && self.syncer.is_idle()? {
                 break;
             }
             next = self.receive_operation(false);
@@ -197,6 +213,9 @@ impl Worker<'_> {
                 break;
             }
             next = next.or_else(|| self.receive_operation(true));
+        }
+        if group.completions.len() >= LARGE_GROUP_OPERATION_COUNT {
+            self.next_commit = Instant::now() + self.busy_commit_interval;
         }
         let mut store = self.store.borrow_mut();
         store.write_changes(self.connection)?;

@@ -66,6 +66,9 @@ pub struct Limits {
     pub min_tombstone_count: u64,
     /// How often a gateway empties SQLite's write-ahead log.
     pub truncation_interval: Duration,
+    /// The least time between two commits while operations are queued, and after a large group. Each commit
+    /// writes about 30 kB beside its changes, so a quick disk would otherwise get more bytes for the same load.
+    pub busy_commit_interval: Duration,
 }
 
 impl Default for Limits {
@@ -76,6 +79,7 @@ impl Default for Limits {
             min_value_file_bytes: 8 << 20,
             min_tombstone_count: 100_000,
             truncation_interval: Duration::from_secs(60),
+            busy_commit_interval: Duration::from_millis(3),
         }
     }
 }

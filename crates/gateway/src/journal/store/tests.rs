@@ -16,6 +16,7 @@ const SMALL_LIMITS: Limits = Limits {
     min_value_file_bytes: 1000,
     min_tombstone_count: 20,
     truncation_interval: std::time::Duration::from_secs(60),
+    busy_commit_interval: std::time::Duration::from_millis(3),
 };
 
 /// Each four keys share their first 17 bytes, which end with a zero.
