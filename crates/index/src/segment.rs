@@ -28,6 +28,8 @@ const BLOCK_HEADER_BYTES: usize = 8;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 /// A smaller segment that a power loss damages is read from the nodes again in milliseconds.
 const MIN_SYNCED_BYTES: u64 = 1 << 20;
+/// A writer syncs this often, so that no sync of the gateway's journal waits for the dirty pages of a large merge.
+const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
 
 /// The chain and the bank.
 pub(crate) type Owner = (Hash, BankId);
@@ -87,6 +89,10 @@ impl TreeWriter<'_> {
         self.output.write_all(&encode(&(body.len() as u32, self.seed.compute_checksum(offset, body))))?;
         self.output.write_all(body)?;
         self.offset += (BLOCK_HEADER_BYTES + body.len()) as u64;
+        if self.offset / SYNC_INTERVAL_BYTES > offset / SYNC_INTERVAL_BYTES {
+            self.output.flush()?;
+            self.output.get_ref().sync_data()?;
+        }
         Ok(offset)
     }
 
@@ -281,6 +287,21 @@ mod tests {
     use meridel_types::testing::TestConsortium;
 
     use super::*;
+
+    #[test]
+    fn writer_syncs_after_each_interval_of_bytes() {
+        // It accepts every write and fails every sync.
+        let file = File::options().write(true).open("/dev/null").unwrap();
+        let mut writer = TreeWriter {
+            output: BufWriter::new(&file),
+            seed: ChecksumSeed(0),
+            offset: 0,
+            open_blocks: Vec::new(),
+        };
+        let body = [0; (1 << 20) - BLOCK_HEADER_BYTES];
+        let synced_mebibytes = Vec::from_iter((1..=10).filter(|_| writer.write_block(&body).is_err()));
+        assert_eq!(synced_mebibytes, [4, 8]);
+    }
 
     /// Returns a segment of `record_count` records, of which several share each key.
     fn create_segment(directory: &Path, record_count: u32) -> (PathBuf, Owner, Vec<Record>) {
