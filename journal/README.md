@@ -49,6 +49,7 @@ Each file records one design decision: the problem, every option with its number
 - [Owners and carriers that stall or withhold](stalling-owners.md)
 - [Large batches spread along a tree](large-batch-trees.md)
 - [Trees are deleted, and the relays repaired](relays-option-c.md)
+- [Without lanes, large consecutive blocks on busy processors](busy-processors.md)
 - [Hubs and trees, which were built and deleted](hubs-and-trees.md)
 - [Repairing those trees: swaps, a fallback and a new block](tree-repairs.md)
 - [Lanes with those trees: the number of hubs, the block interval, and what leaves lacked](tree-lanes.md)
