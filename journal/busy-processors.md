@@ -19,7 +19,7 @@ Both columns are one run of 3cda72f7 on 15 quiet cores. The leader logged each b
 | Client streams; load generator | 7%; 6% | 2%; 3% |
 | Idle | 5% | 2% |
 
-**The limit.** A block costs each node three BLS checks and two signatures, 4.6 ms, whatever its size. That is 46 ms of 15 cores, and about 60 with its packets. A batch costs a node about 25 us, or 0.25 ms of those cores.
+**The limit.** A block costs each node three BLS checks and two signatures, 4.6 ms, whatever its size. That is 46 ms of 15 cores, and about 60 with its packets. By the profile, a batch costs a node about 25 us, or 0.25 ms of those cores.
 Blocks of 200 ms can thus carry 2,800 batches/s, and four overlapping blocks with the same wait carry none. The machine was busy in both runs, so the only gain is in less work for each batch.
 
 ## Causes
@@ -44,6 +44,23 @@ One run each on 15 quiet cores, with switches in 3cda72f7. Each row adds to the 
 | That, with ticks of 19 ms instead of 10 | 1,704 | 2,484 | 1 | no |
 | Fourfold growth, and 3 ms of timeout for each voter instead of 1 | 1,780 | 1,806 | 0 | no: every failover of 1,000 voters would take 2 s longer |
 
+## Result
+
+Three alternating pairs on 15 cores of a host whose other jobs had a low priority. 15d05864 also has cheaper Ed25519 checks and tables, whose own gain here was not measured.
+
+| | b45ff0d8 | 15d05864 |
+|---|---|---|
+| Share of the load with a receipt | 68%, 68%, 68% | 99%, 92%, 97% |
+| p99 of a receipt, ms | 8,077, 8,036, 8,741 | 1,251, 2,654, 2,324 |
+| p50 / p99 of a refusal, ms | 62 / 1,761, 154 / 2,310, 105 / 1,933 | 272 / 971, 549 / 2,114, 766 / 2,048 |
+| View changes | 3, 3, 4 | 0, 2, 1 |
+
+So b45ff0d8 does not collapse on 15 whole cores. The earlier 3 to 16% were on hosts that took a part of them.
+
+## Under churn, on 32 cores
+
+On a quiet machine, `--churn-interval-s 3` had a p99 of 576 and 565 ms at 3cda72f7, and 544 and 578 without overlap. The earlier 859 to 2,877 ms of b45ff0d8 did not recur: pings showed 1 to 7 ms, so blocks did not overlap.
+
 ## What failed
 
 - **Late ticks as the sign of busy processors.** With 15 cores the leader's were 1 to 9 ms late, and with 32 cores up to 2.
@@ -65,7 +82,7 @@ Simulated, with seed 0 before, and seeds 0 and 1 after. Seeds differ by about a 
 | 65 voters, 100 Mbit/s: receipts of 8,000 | 6,424 | 6,365, 6,014 |
 | 65 voters, 50 Mbit/s | 3,413 | 3,554, 3,519 |
 | The same on one site | 2,913 | 2,792, 2,815 |
-| **66 voters, one site, own processors at a 30th of the speed:** receipts of 16,000 | 6,975 | 6,186, 5,535 |
+| **66 voters, one site, own processors at a 30th of the speed:** receipts of 16,000 | 6,975 | 5,504, 5,113 |
 
 The last case had gained from the false distance. While near voters withhold their votes, blocks no longer overlap for the remote ones, which costs a batch part of a block time.
 
@@ -78,3 +95,6 @@ The unit tests of `leader_budgets.rs` have a case for each rule.
 
 Where an empty block takes most of a view timeout, the first seconds still end a view. The handoff windows then shrink, and grow by only a few percent in each round trip, because three block times without any queue are near their target.
 One simulated run, of 65 voters on four cores at half the speed, committed 44% of its load for that reason, against 80% before. [Handed-off batches](bugs/handoffs-wait-under-overload.md) still wait long.
+
+A new epoch of 1,000 voters has lost its first view on real machines. Its first block passes through relays, and has only the timeout of a direct one. Simulated exclusions ended no view, though: with 101 voters of which 20 or 24 were frozen, at a 12th of the speed
+or on 50 Mbit/s, and with 301 at a sixth of the speed. So that timeout was not changed.

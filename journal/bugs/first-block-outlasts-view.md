@@ -7,13 +7,16 @@ Its certificate took 395 to 457 ms, against a timeout of 315 ms. In a view that 
 
 **Fix.** A first block whose justification exceeds 4 KiB goes through relays, which attach the one that they have verified. It is repaired like any other block. Smaller ones, and thus those of BLS ledgers of a few hundred voters, still depend on no relay.
 
-Twenty of those voters pause for 4 s, at 30 batches/s. The run after the fix also had the [new block budget](../busy-processors.md), and two limits on overlap that were dropped later.
+Twenty of those voters pause for 4 s, at 30 batches/s. The runs after the fix also have the [new block budget](../busy-processors.md), and the simulated ones the rule that an outage's backlog is refused later.
 
 | Six simulated seeds | Before | After |
 |---|---|---|
 | The first block's certificate, ms | 395 to 457 | 150 to 207 |
-| View changes | 8, 8, 5, 15, 7, 10 | 7, 4, 4, 4, 4, 4 |
-| Refused or unanswered of about 490 batches | 48, 54, 28, 203, 33, 94 | 37, 12, 32, 19, 22, 12 |
+| View changes | 8, 8, 5, 15, 7, 10 | 6, 5, 6, 4, 5, 6 |
+| Refused or unanswered of about 490 batches | 48, 54, 28, 203, 33, 94 | 8, 3, 11, 1, 3, 10 |
+
+With eight seeds, every batch was answered, and those of the last second took at most 550 ms.
+On real processes, with one pause of the leader in 45 s, 3cda72f7 had 22 and 30 view changes and a p99 of 4.4 and 10.5 s. In alternating runs, 15d05864 had 2 and 2, one of them the end of a term, and 1.1 and 1.0 s.
 
 **Cost.** With over 42 voters and Ed25519, a new view takes one more hop, and faulty relays can delay its first block by a repair.
 
