@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use meridel_client::Client;
 use meridel_types::{
-    Batch, Cancellation, CancelledBatch, Date, Hash, MAX_CANCELLATION_DAYS, Receipt, Withdrawal, encode,
-    format_withdrawal_id,
+    Batch, Cancellation, CancellationKey, CancelledBatch, Date, Hash, MAX_CANCELLATION_DAYS, Receipt,
+    Withdrawal, encode, format_withdrawal_id,
 };
 
 use crate::{
@@ -48,11 +48,18 @@ pub(crate) fn list_cancelled_forms(batch: &Batch) -> Vec<CancelledBatch> {
 }
 
 impl Payment {
-    /// Names the copies that a library may sign: with the date of the batch, or with the one that it has replaced.
+    /// Names the copies that a library may sign, with the date of the batch or one of `other_dates`. Ranges of
+    /// dates that overlap share a record.
     pub(crate) fn list_cancelled_copies(&self) -> Vec<CancelledBatch> {
-        let own = CancelledBatch::from_withdrawal(&self.batch);
-        let replaced = self.original.replaced_date.map(|date| CancelledBatch::from_key(own.key, date));
-        replaced.into_iter().chain([own]).collect()
+        let (key, mut records) = (CancellationKey::from_batch(&self.batch), Vec::<CancelledBatch>::new());
+        for &date in self.original.other_dates.union(&[self.batch.date].into()) {
+            let record = CancelledBatch::from_key(key, date);
+            match records.last_mut().filter(|last| last.last_date >= record.first_date) {
+                Some(last) => last.last_date = record.last_date,
+                None => records.push(record),
+            }
+        }
+        records
     }
 }
 

@@ -14,7 +14,7 @@ use meridel_types::Error;
 use super::{
     Journal,
     keys::Table,
-    payments::{read_payment, store_payment},
+    payments::{read_payment, record_other_dates},
     pending::{Event, Pending, apply_event, apply_to_all, find_pending, is_pending_and, list_pending},
     records::Records,
 };
@@ -89,18 +89,14 @@ pub(super) fn verify_reading(
     if stored.compute_content().transfers_hash != reading.compute_content().transfers_hash {
         return Ok(false);
     }
+    // Releases up to 0.5.0 stored none. A payment that stays suspended needs them too, for its withdrawal.
+    record_other_dates(records, &pending.batch_id, reading)?;
     let deadline_ms = (get_limits_ms(&stored) != (earliest_ms, latest_ms)).then_some(latest_ms);
     // Version 0.1.0 ignored all times. Once the earliest one has passed, an expiry enforces the rest.
     if deadline_ms.is_some()
         && (!stored.window.is_unrestricted() || ledger_time_ms.is_none_or(|time_ms| time_ms < earliest_ms))
     {
         return Ok(false);
-    }
-    // Releases up to 0.5.0 did not store it.
-    if stored.original.replaced_date.is_none() && reading.original.replaced_date.is_some() {
-        let mut payment = Payment::clone(&stored);
-        payment.original.replaced_date = reading.original.replaced_date;
-        store_payment(records, sequence, &payment)?;
     }
     apply_event(records, sequence, Event::Verify { deadline_ms })?;
     Ok(!is_pending_and(records, sequence, Pending::is_suspended)?)
@@ -147,17 +143,19 @@ mod tests {
     }
 
     #[test]
-    fn payment_of_an_earlier_release_gets_the_replaced_date_of_its_reading() {
-        run_with_records(|records| {
-            let payment = build_payment(5, "UTC");
-            let sequence = insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
-            apply_to_all(records, &Event::Upgrade).unwrap();
-            let mut reading = payment.clone();
-            reading.original.replaced_date = Some(meridel_types::Date(payment.batch.date.0 - 30));
-            assert!(verify_reading(records, sequence, &reading, None).unwrap());
-            let stored = read_payment(records, "rent").unwrap().payment;
-            assert_eq!(stored.list_cancelled_copies(), reading.list_cancelled_copies());
-        });
+    fn payment_of_an_earlier_release_gets_the_dates_of_its_reading() {
+        for (zone, is_resumed) in [("UTC", true), ("Asia/Tokyo", false)] {
+            run_with_records(|records| {
+                let payment = build_payment(5, "UTC");
+                let sequence = insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
+                apply_to_all(records, &Event::Upgrade).unwrap();
+                let mut reading = build_payment(5, zone);
+                reading.original.other_dates.insert(meridel_types::Date(payment.batch.date.0 - 30));
+                assert_eq!(verify_reading(records, sequence, &reading, None).unwrap(), is_resumed);
+                let records = read_payment(records, "rent").unwrap().payment.list_cancelled_copies();
+                assert_eq!((records.len(), records), (2, reading.list_cancelled_copies()));
+            });
+        }
     }
 
     #[test]

@@ -240,6 +240,24 @@ fn reset_corrects_the_time_of_a_withdrawal_after_its_lead_has_passed() {
     assert_eq!(wait_for_codes(&cluster.start_gateway(0), "right").1, "ACSC");
 }
 
+/// No entry has a correct time between the two leads.
+#[apply(register_test!)]
+fn reset_corrects_the_time_of_a_withdrawal_after_a_larger_lead() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    for (batch_id, day_count) in [("wrong", 1), ("right", 2)] {
+        post_pending(&gateway, "atomic=false", &build_dated(batch_id, 1, 1, day_count));
+    }
+    cluster.advance_ledger_time(20 * DAY_S);
+    cluster.reset_time(&gateway);
+    cluster.advance_ledger_time(10 * DAY_S);
+    assert_eq!(gateway.confirm_withdrawal("wrong"), 200);
+    cluster.reset_time(&gateway);
+    drop(gateway);
+    cluster.advance_clock(2 * DAY_S);
+    assert_eq!(wait_for_codes(&cluster.start_gateway(0), "right").1, "ACSC");
+}
+
 /// The admission reads no waiting transfer, and the first check follows the leg's expiry.
 #[apply(register_test!)]
 fn unchecked_copy_of_a_leg_is_not_paid_outright() {

@@ -98,6 +98,19 @@ fn withdrawal_stops_a_librarys_copy_with_the_stated_date_or_the_value_date() {
 }
 
 #[apply(register_test!)]
+fn withdrawal_stops_a_librarys_copy_with_the_date_of_a_retry() {
+    let cluster = Cluster::start_at_noon();
+    let (gateway, retry) = (cluster.start_gateway(0), build_dated("rent", 1, 10, 30));
+    for message in [&change_creation_date(&retry, 15), &retry] {
+        assert_eq!(gateway.post_xml("", message).status, 202);
+    }
+    assert_eq!(gateway.confirm_withdrawal("rent"), 200);
+    let mut copy = cluster.build_batch("rent", &[(1, 1000)]);
+    copy.transfers[0].reference = Some("E&1".into());
+    assert_eq!(cluster.find_refusal_code(copy), Some(ErrorCode::Cancelled));
+}
+
+#[apply(register_test!)]
 fn withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards() {
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);

@@ -37,13 +37,23 @@ impl Journal {
         for entry in entries {
             let Some(to_ms) = find_reset_time_ms(entry) else { continue };
             self.client.fetch_membership(entry.epoch + 1).await?;
-            let link = self.client.fetch_links_before(entry.epoch + 1).await?.pop();
-            let end_position =
-                link.context("the epoch of a reset has no link")?.certificate.header.ledger.size;
-            let position = self.client.find_position_by_time(to_ms, end_position).await?;
-            let first_ms = self.client.get_committed_receipt(position).await?.entry.time_ms;
-            let reset =
-                TimeReset { end_position, ahead_ms: first_ms..entry.time_ms.saturating_add(1), to_ms };
+            let links = self.client.fetch_links_before(entry.epoch + 1).await?;
+            let closings = Vec::from_iter(links.iter().map(|link| link.certificate.header.ledger));
+            let end_position = closings.last().context("the epoch of a reset has no link")?.size;
+            // An earlier reset can have turned time back within the lead, so its extremes are at the ends of epochs.
+            let (mut position, mut ahead_ms) = (
+                self.client.find_position_by_time(to_ms, end_position).await?,
+                entry.time_ms..entry.time_ms.saturating_add(1),
+            );
+            for closing in closings {
+                if position < closing.size {
+                    let first_ms = self.client.get_committed_receipt(position).await?.entry.time_ms;
+                    ahead_ms =
+                        ahead_ms.start.min(first_ms)..ahead_ms.end.max(closing.time_ms.saturating_add(1));
+                    position = closing.size;
+                }
+            }
+            let reset = TimeReset { end_position, ahead_ms, to_ms };
             let key = Table::TimeResets.build_number_key(end_position, &[]);
             self.database.run_operation(move |records| records.put_value(&key, &reset)).await?;
         }
