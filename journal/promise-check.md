@@ -57,3 +57,5 @@ A copy that 0.5.0 held at the upgrade stays exempt, since the record cannot show
 
 The first runs with these rules showed one that was too strict. In seed 502, `time_lead` reported the copy with `expires_at_ms` 0 that `meridel submit` signs for the receipt of a conflict. It cannot settle, which `execution` checks, so `time_lead` now skips exactly such a batch.
 Seed 503 showed that a `DELETE` can record its withdrawal and still get 409, if the payment is refused as late meanwhile. The documents allow that, so it counts as a cause. The same seed found [a false DS02](bugs/resent-original-ends-with-its-copy.md), which the earlier rule had excused by a restore.
+
+Seed 280001 with power losses has two violations that appear to be the check's own, and are not fixed. After a `DELETE` had cancelled another batch under a message's id, the load sent that message as a library's batch, and `scenario_result` did not allow the DU01 that followed. `gateway_loss` missed a report 103 days after its result, since it counts the retention from the message's date.

@@ -9,6 +9,8 @@
 **Fix.** The scan stores the resets. An entry whose time a reset has undone counts with that motion's `to_ms`. Until the reset, the local clock stands in, which only postpones, since nothing is signed meanwhile.
 `to_ms` can precede the entry, so for another client's cancellation in a lead, every message from before the scan counts as earlier.
 
+A model tester then showed that two resets without a correct entry between them gave an empty range of wrong times, since it ran from the lead's first entry to its last. It now runs from the least to the greatest (`reset_corrects_the_time_of_a_withdrawal_after_a_larger_lead`, seen to fail without that).
+
 | Option | Why not |
 |---|---|
 | Store the local time in the ending | A gateway whose clock is behind would then pay a copy. The conversion has no such time. |

@@ -11,6 +11,8 @@
 | Before | 158 MB, and not finished | not within 64 s |
 | After | 41 MB: the member list, and the history for the journal and for the index | 17 s |
 
+With 7,200 members and four voters, the payment settled after 20 s, and was still pending after 45 s before the fix.
+
 **What remains.** The scan still [reads every bank's entries](gateway-reads-all-banks-entries.md).
 
 **Test.** `scan_downloads_no_entry_again_for_each_epoch`, which was seen to fail without the fix.

@@ -9,6 +9,6 @@ Without a zone, the parser also reads a file's times by the offset of `CreDtTm`,
 The check is in the screening of new payments. In the parser it would have suspended each such payment that is held across the upgrade.
 Refusing every value date without a zone was rejected: it stops banks whose answers are right.
 
-**Cost.** Such a bank must set the zone before it sends a file for a later day. A bank east of UTC with a host in UTC and no offset in its files gives no evidence, and can still settle in the first hours after its value date. `doctor` warns.
+**Cost.** Such a bank must set the zone before it sends a file for a later day. A bank east of UTC with a host in UTC and no offset in its files gives no evidence, and can still settle in the first hours after its value date. `doctor` warns. Its files and its host equal those of a bank in UTC, which must be paid in those hours, so only a mandatory zone would stop it.
 
 **Test.** `value_date_without_a_zone_is_refused_only_while_it_is_new_and_ambiguous`, `host_time_zone_is_written_by_init_and_guards_a_value_date_without_one`, and in the parser `value_date_needs_a_zone_if_the_host_or_the_bic_gives_it_another_answer`. Seen to fail with the fix disabled. The tester's script passes with it.
