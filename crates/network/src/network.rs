@@ -338,7 +338,12 @@ impl Network {
     fn advance_idle_timers(&mut self, events: &mut Vec<NetworkEvent>) {
         self.tick_phase = (self.tick_phase + 1) % TICKS_PER_SECOND;
         let (mut results, now) = (Vec::new(), Instant::now());
-        self.last_tick_time = now;
+        // The peers have gone on counting during a pause of this process, and would close its idle connections.
+        if now >= std::mem::replace(&mut self.last_tick_time, now) + Duration::from_secs(1) {
+            let connections =
+                self.peers.keys().flat_map(|bank| CHANNELS.map(|channel| (*bank, channel, Ok(true))));
+            results.extend(connections);
+        }
         for state in self.peers.values_mut().flat_map(|peer| &mut peer.channels) {
             if state.throttled_until.take_if(|until| now >= *until).is_some() {
                 state.connection.iter().for_each(|connection| connection.request_read());

@@ -91,6 +91,17 @@ async fn idle_link_stays_connected() {
     assert!(nodes[0].messages.is_empty());
 }
 
+/// The next heartbeats would otherwise take up to 2 s, for which the peer may not wait any more.
+#[tokio::test]
+async fn heartbeats_leave_at_the_end_of_a_pause() {
+    let mut nodes = start_connected_nodes(2).await;
+    run_during(&mut nodes, sleep(Duration::from_millis(300))).await;
+    let sent_bytes = nodes[0].network.get_counters().bytes_sent;
+    sleep(Duration::from_millis(1200)).await;
+    run_until(&mut nodes, |_| true).await;
+    assert!(nodes[0].network.get_counters().bytes_sent > sent_bytes);
+}
+
 #[tokio::test]
 async fn silent_connection_behind_a_proxy_is_replaced() {
     let (proxy, closed_port) = (bind_listener().await, ClosedPort::bind());

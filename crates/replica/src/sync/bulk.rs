@@ -49,6 +49,10 @@ pub(crate) struct Bulk {
     /// The ledger's rate in the last interval, and this node's least share of a catch-up.
     ledger_bytes_per_s: u64,
     share_bytes_per_s: u64,
+    /// The links have carried a heavy ledger, whose rate busy hosts make uneven.
+    is_recently_heavy: bool,
+    /// Multiplies the target delay and the burst on a heavy ledger.
+    delay_tolerance: u64,
     /// The committed bytes at the start of the current interval, and its time.
     traffic_sample: (u64, u64),
 }
@@ -63,14 +67,26 @@ impl Default for Bulk {
             next_send_us: 0,
             ledger_bytes_per_s: 0,
             share_bytes_per_s: 0,
+            is_recently_heavy: false,
+            delay_tolerance: 1,
             traffic_sample: (0, 0),
         }
     }
 }
 
 impl Bulk {
-    /// `committed_bytes` never decreases. `server_count` is the number of other voters.
-    pub fn record_traffic(&mut self, committed_bytes: u64, server_count: u64, now_us: u64) {
+    /// `committed_bytes` never decreases. `server_count` is the number of other voters, and `delay_tolerance` that of the lanes.
+    pub fn record_traffic(
+        &mut self,
+        committed_bytes: u64,
+        server_count: u64,
+        delay_tolerance: u64,
+        now_us: u64,
+    ) {
+        self.is_recently_heavy = delay_tolerance > 1;
+        // The shares of few servers do not outrun the ledger, so their pace must tolerate busy hosts as the lanes do.
+        self.delay_tolerance =
+            if server_count < CATCH_UP_FACTOR * MAX_SHARE_DIVISOR { delay_tolerance } else { 1 };
         let (earlier_bytes, earlier_us) = self.traffic_sample;
         if now_us >= earlier_us + TRAFFIC_INTERVAL_US {
             self.ledger_bytes_per_s =
@@ -140,8 +156,11 @@ impl Bulk {
             return None;
         }
         let feedback_us = timing.round_trip_us.max(MIN_FEEDBACK_US);
-        let is_heavy = self.ledger_bytes_per_s >= HEAVY_BYTES_PER_S;
-        let target_us = if is_heavy { HEAVY_TARGET_QUEUE_US } else { TARGET_QUEUE_US };
+        let is_heavy = self.is_recently_heavy || self.ledger_bytes_per_s >= HEAVY_BYTES_PER_S;
+        let (target_us, burst_us) = match is_heavy {
+            true => (self.delay_tolerance * HEAVY_TARGET_QUEUE_US, self.delay_tolerance * BURST_US),
+            false => (TARGET_QUEUE_US, BURST_US),
+        };
         self.bytes_per_s.adjust(now_us, feedback_us, timing.outbound_queue_us, target_us);
         if now_us < self.next_send_us {
             self.bytes_per_s.mark_limiting();
@@ -151,7 +170,7 @@ impl Bulk {
         let (recipient, message) = self.queue.pop_next()?;
         let bytes_per_s = self.bytes_per_s.get_size() + if is_heavy { self.share_bytes_per_s } else { 0 };
         let duration_us = message.compute_encoded_length() as u64 * 1_000_000 / bytes_per_s;
-        self.next_send_us = self.next_send_us.max(now_us.saturating_sub(BURST_US)) + duration_us;
+        self.next_send_us = self.next_send_us.max(now_us.saturating_sub(burst_us)) + duration_us;
         Some((recipient, message))
     }
 

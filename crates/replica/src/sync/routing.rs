@@ -243,7 +243,8 @@ impl<S: Store> Replica<S> {
     /// Returns when it must run again.
     pub(crate) fn serve_next_sync_request(&mut self) -> Fallible<Option<u64>> {
         let (now_us, server_count) = (self.now.monotonic_us, self.epoch.other_voters.len().max(1) as u64);
-        self.bulk.record_traffic(self.peers.get_committed_bytes(), server_count, now_us);
+        let delay_tolerance = self.pacing.compute_limits().delay_tolerance;
+        self.bulk.record_traffic(self.peers.get_committed_bytes(), server_count, delay_tolerance, now_us);
         if let Some(certificate) = self.chain.commit.as_ref().filter(|_| self.has_lanes()) {
             self.serving.record_commit(self.chain.root.get_hash(), certificate);
         }

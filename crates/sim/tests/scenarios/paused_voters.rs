@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use meridel_replica::{FragmentJoiner, Interceptor, Message, Now, Routed};
 use meridel_sim::{
-    Cluster, Envelope, LoadOptions, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US, Violation,
+    Capacity, Cluster, Envelope, LoadOptions, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US, Violation,
 };
 use meridel_types::{
     ErrorCode,
@@ -211,5 +211,22 @@ fn a_node_with_a_long_replay_refuses_batches_although_its_ledger_is_recent() -> 
     let operation = cluster.submit_once(node, cluster.sign_batch(cluster.build_batch(node, "new", 1)));
     cluster.run_for(10 * MILLISECOND_US)?;
     assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::Unavailable));
+    Ok(())
+}
+
+/// The busiest owner restarts its lane for the voter, which drops the megabytes that it has not used yet.
+#[test]
+fn a_voter_that_lags_without_a_catch_up_throttles_no_correct_owner() -> TestResult {
+    let options =
+        LoadOptions { min_execution_job_bytes: Some(1), skew: 2.0, drain_s: 0, ..build_options(4, 5, 0) };
+    let mut cluster = start_cluster(&options)?;
+    let node = *cluster.list_followers().iter().find(|node| **node != 0).unwrap();
+    cluster.set_executor_cost(node, 3_000);
+    cluster.run_load(&options, |cluster, second| {
+        cluster.set_capacity(node, Capacity::new(Some(if second == 2 { 50 } else { 2_000 })));
+        Ok(())
+    })?;
+    assert!(cluster.get_counter(node, "range_pulls") > 0);
+    assert_eq!(cluster.get_counter(node, "throttled_peers"), 0);
     Ok(())
 }

@@ -47,7 +47,7 @@ fn under_heavy_load_the_servers_together_outrun_the_ledger_whatever_the_queue() 
         (15_000_000, 30, 8_000, 16_000..600_000),
     ] {
         let mut bulk = Bulk::default();
-        bulk.record_traffic(ledger_bytes_per_s, server_count, 1_000_000);
+        bulk.record_traffic(ledger_bytes_per_s, server_count, 1, 1_000_000);
         (1..4).for_each(|recipient| enqueue_bytes(&mut bulk, recipient, 15 << 20));
         take_messages(&mut bulk, 1_000..1_800, queue_us);
         let byte_count: usize =
@@ -56,6 +56,20 @@ fn under_heavy_load_the_servers_together_outrun_the_ledger_whatever_the_queue() 
             expected.contains(&byte_count),
             "{byte_count} bytes at {ledger_bytes_per_s} with {server_count}"
         );
+    }
+}
+
+#[test]
+fn only_servers_whose_shares_are_too_small_tolerate_the_delays_of_busy_hosts() {
+    // The number of servers, and the expected bytes in the 200 ms after 800 ms with a queue of 20 ms.
+    for (server_count, expected) in [(3, 4_800_000..25_000_000), (12, 1_200_000..1_300_000)] {
+        let mut bulk = Bulk::default();
+        bulk.record_traffic(24_000_000, server_count, 3, 1_000_000);
+        (1..8).for_each(|recipient| enqueue_bytes(&mut bulk, recipient, 15 << 20));
+        take_messages(&mut bulk, 1_000..1_800, 20_000);
+        let byte_count: usize =
+            take_messages(&mut bulk, 1_800..2_000, 20_000).iter().map(|(_, length)| length).sum();
+        assert!(expected.contains(&byte_count), "{byte_count} bytes with {server_count} servers");
     }
 }
 

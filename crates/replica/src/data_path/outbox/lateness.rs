@@ -39,11 +39,14 @@ impl Outbox {
     }
 
     /// Runs before each review. No carrier is to blame for an outage, or for a pause of this node.
-    pub fn excuse_outage(&mut self, is_view_stalled: bool, now_us: u64) {
+    /// Returns true after such a pause.
+    pub fn excuse_outage(&mut self, is_view_stalled: bool, now_us: u64) -> bool {
+        let has_paused = now_us >= self.backlog_reviewed_us + MIN_OUTAGE_US;
         let is_stopped = is_view_stalled && now_us >= self.last_commit_us + MAX_COMMIT_GAP_US;
-        if self.has_lanes && (is_stopped || now_us >= self.backlog_reviewed_us + MIN_OUTAGE_US) {
+        if self.has_lanes && (is_stopped || has_paused) {
             self.last_outage_us = now_us;
         }
+        has_paused
     }
 
     pub fn record_own_large_progress(&mut self, time_us: u64) {

@@ -132,7 +132,10 @@ impl<S: Store> Replica<S> {
         self.release_batches_if_lagging();
         let is_commit_overdue =
             self.pacemaker.measure_commit_wait_us(now_us) >= self.compute_base_timeout_us();
-        self.outbox.excuse_outage(is_commit_overdue || self.epoch.signer.has_timed_out(), now_us);
+        if self.outbox.excuse_outage(is_commit_overdue || self.epoch.signer.has_timed_out(), now_us) {
+            // A restart of the own lane would discard what the other voters hold of it.
+            self.lanes.restart_timers();
+        }
         let own_lane = self.find_voter(self.config.bank).map(|voter| LaneId::new(voter, SizeClass::Small));
         let is_named =
             |block: &Block| block.get_held_ranges().iter().any(|range| Some(range.lane) == own_lane);

@@ -22,6 +22,11 @@ use crate::{
     state::list_banks_with_nodes,
 };
 
+/// Several times what a voter that keeps up needs from a cut to its block.
+const MIN_CREDITED_LAG_US: u64 = 100_000;
+/// A restart sends the uncommitted bytes again.
+const LAG_CREDIT_FACTOR: u64 = 2;
+
 impl<S: Store> Replica<S> {
     pub(crate) fn handle_cut(&mut self, sender: BankId, cut: &Arc<Cut>) -> Fallible<Disposition> {
         let (proposal, header) = (&cut.proposal, &cut.proposal.header);
@@ -136,9 +141,28 @@ impl<S: Store> Replica<S> {
         } else {
             let proposal =
                 Proposal { payload, justification: cut.proposal.justification.clone(), ..cut.proposal };
+            self.credit_owners_if_lagging(cut);
             self.store_assembled_block(&Arc::new(proposal), justification, executed, skips, contents)?;
         }
         Ok(())
+    }
+
+    /// An owner restarts its lane for a voter that is behind its commits, which then drops what it has not used.
+    /// So the ranges of a late block pay for the debts of their owners, and a liar gains only by having batches ordered.
+    fn credit_owners_if_lagging(&mut self, cut: &Cut) {
+        let (now_us, oldest_us) =
+            (self.now.monotonic_us, self.pulls.find_oldest_cut_us(cut.proposal.header.view));
+        if oldest_us.is_some_and(|since_us| now_us >= since_us + MIN_CREDITED_LAG_US) {
+            for range in &cut.ranges {
+                let owner = self.epoch.membership.get_voter(range.lane.owner.into()).map(|voter| voter.bank);
+                let byte_count = range.length.saturating_mul(LAG_CREDIT_FACTOR);
+                self.outputs.extend(self.inbound.credit_skipped_traffic(
+                    owner.as_slice(),
+                    byte_count,
+                    now_us,
+                ));
+            }
+        }
     }
 
     pub(crate) fn store_assembled_block(
