@@ -8,7 +8,7 @@ use meridel_sim::{
 };
 use meridel_types::{
     ErrorCode,
-    api::{NodePhase, NodeStatus},
+    api::{MemberState, NodePhase, NodeStatus},
 };
 
 use crate::support::*;
@@ -228,5 +228,38 @@ fn a_voter_that_lags_without_a_catch_up_throttles_no_correct_owner() -> TestResu
     })?;
     assert!(cluster.get_counter(node, "range_pulls") > 0);
     assert_eq!(cluster.get_counter(node, "throttled_peers"), 0);
+    Ok(())
+}
+
+/// Reports that it is catching up, and otherwise follows the protocol.
+struct FalseReporter;
+
+impl Interceptor for FalseReporter {
+    fn handle_message(&mut self, _: Now, mut message: Routed, routed: &mut Vec<Routed>) {
+        if let Routed::Outgoing { message: Message::HealthReport { state, .. }, .. } = &mut message {
+            *state = MemberState::CatchingUp;
+        }
+        routed.push(message);
+    }
+
+    fn poll(&mut self, _: Now, _: &dyn Fn() -> NodeStatus, _: &mut Vec<Routed>) -> u64 {
+        u64::MAX
+    }
+}
+
+#[test]
+fn a_voter_that_says_it_is_catching_up_gets_no_handoffs() -> TestResult {
+    let options =
+        LoadOptions { link_mbit_s: Some(20), transfer_count: 10, skew: 3.0, ..build_options(7, 1, 0) };
+    let mut cluster = options.build_cluster();
+    cluster.set_interceptor(5, Box::new(FalseReporter));
+    cluster.start_and_warm_up()?;
+    let [liar_count, other_count] = [5, 6].map(|node| {
+        cluster.count_messages(move |envelope| {
+            envelope.recipient == node && matches!(envelope.message, Message::Handoff { .. })
+        })
+    });
+    cluster.run_load(&options, |_, _| Ok(()))?;
+    assert!(liar_count.get() == 0 && other_count.get() > 0, "{liar_count:?} and {other_count:?} handoffs");
     Ok(())
 }

@@ -25,7 +25,7 @@ pub(crate) enum Reliability {
     Reliable,
     /// The owner stalls, or withholds its lane.
     Unreliable,
-    /// The owner is silent, or a proof against it waits. The lane of a proven liar ends with the epoch.
+    /// The owner is silent or catching up, or a proof against it waits. The lane of a proven liar ends with the epoch.
     Unusable,
 }
 

@@ -18,6 +18,7 @@ use crate::{
     },
     message::compute_marker_key,
     ordering::chain::{Block, get_block_key},
+    peers::Peer,
 };
 
 impl<S: Store> Replica<S> {
@@ -102,7 +103,9 @@ impl<S: Store> Replica<S> {
             return Vec::from_iter(context.has_leader_route(&peers).then(build_route));
         }
         let rate_owner = |bank, lane| {
-            if self.inline_work.has_proof(bank) || self.pacemaker.is_silent(bank) {
+            // Its placements are taken back at each review.
+            let is_catching_up = self.peers.find_peer(bank).is_some_and(Peer::is_catching_up);
+            if self.inline_work.has_proof(bank) || self.pacemaker.is_silent(bank) || is_catching_up {
                 Reliability::Unusable
             } else if self.packets.is_stalling(bank, now_us) || self.pulls.is_withheld(lane) {
                 Reliability::Unreliable
