@@ -59,6 +59,8 @@ pub(crate) struct Peer {
     round_trip_us: Option<u64>,
     last_sample_us: Option<u64>,
     recent_round_trips: RoundTrips,
+    /// An echo since the last pong has shown that `recent_round_trips` are too long.
+    has_outdated_samples: bool,
     last_pong_id: u64,
     banned_until_us: u64,
     /// The peer has said that it is starting and far behind, so it cannot follow a view or lead.
@@ -350,13 +352,23 @@ impl Peers {
         let Some(peer) = self.by_bank.get_mut(&sender).filter(|peer| id > peer.last_pong_id) else {
             return false;
         };
-        peer.last_pong_id = id;
+        (peer.last_pong_id, peer.has_outdated_samples) = (id, false);
         let has_jumped = peer.last_sample_us.is_none_or(|last_us| sample_us > 2 * last_us)
             && sample_us > 2 * self.round_trip_us + MIN_JUMP_US;
         peer.round_trip_us = Some(peer.last_sample_us.replace(sample_us).unwrap_or(sample_us).min(sample_us));
         peer.recent_round_trips.record_sample(sample_us, now_us);
         self.update_distances(epoch, now_us);
         has_jumped
+    }
+
+    /// `echo_us` is when this node sent a status that `sender` has answered. Returns true, once for each pong, if that
+    /// shows a peer to be local whose pings count as wide area. See journal/bugs/first-pings-slow-the-first-second.md.
+    fn record_echo(&mut self, sender: BankId, echo_us: u64, now_us: u64) -> bool {
+        let Some(peer) = self.by_bank.get_mut(&sender) else { return false };
+        let is_outdated = Option::zip(peer.get_min_round_trip_us(), now_us.checked_sub(echo_us)).is_some_and(
+            |(min_us, delay_us)| min_us >= WIDE_AREA_ROUND_TRIP_US && delay_us < WIDE_AREA_ROUND_TRIP_US / 2,
+        );
+        is_outdated && !std::mem::replace(&mut peer.has_outdated_samples, true)
     }
 
     /// Returns the voters to ping at once after a jump at `sender`, if a round of pings would take too long.

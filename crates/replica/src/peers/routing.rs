@@ -54,6 +54,11 @@ impl<S: Store> Replica<S> {
         let sync_bytes = matches!(message, Message::SyncResponse(_) | Message::EntryResponse(_)).then(|| {
             (message.compute_encoded_length(), self.get_progress(), self.entry_transfer.is_active())
         });
+        if let Message::Status(status) = &message
+            && self.peers.record_echo(sender, status.echo_us, self.now.monotonic_us)
+        {
+            self.send_ping(sender);
+        }
         if self.dispatch_message(sender, &message)? == Disposition::Deferred {
             self.deferred.push_message(sender, DeferredMessage::new(message, self.now.monotonic_us));
             self.schedule_tick();

@@ -96,6 +96,29 @@ fn lanes_carry_their_load_after_the_routes_have_become_longer() -> TestResult {
     check_plan(&WideAreaPlan { change: Change::LongerRoutes(50), ..plan })
 }
 
+/// See journal/bugs/first-pings-slow-the-first-second.md.
+#[test]
+fn slow_pings_before_a_load_do_not_slow_a_local_cluster() -> TestResult {
+    let options = LoadOptions {
+        site_count: 1,
+        link_mbit_s: None,
+        processor_cost_percent: 10,
+        batches_per_s: 500,
+        duration_s: 1,
+        ..LoadOptions::default()
+    };
+    let measure_median_us = |earlier_latency_us| {
+        let mut cluster = options.build_cluster();
+        cluster.set_latencies(|_, _| earlier_latency_us);
+        cluster.start_and_warm_up()?;
+        cluster.set_latencies(|_, _| 250);
+        Ok::<_, Violation>(cluster.run_load(&options, |_, _| Ok(()))?.total.latencies.p50_us)
+    };
+    let (usual_us, delayed_us) = (measure_median_us(250)?, measure_median_us(20 * MILLISECOND_US)?);
+    assert!(delayed_us < usual_us * 11 / 10, "p50 is {delayed_us} us, and {usual_us} us without slow pings");
+    Ok(())
+}
+
 /// See journal/bugs/members-divide-the-leader-queue.md.
 #[test]
 fn idle_members_do_not_make_the_leader_drop_handoffs() -> TestResult {
