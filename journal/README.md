@@ -39,6 +39,7 @@ Each file records one design decision: the problem, every option with its number
 - [The peer network and the node's loop](peer-network.md)
 - [Execution and storage for each batch](ordering-thread.md)
 - [Ed25519 verification with tables](ed25519-tables.md)
+- [The processor time of a single payment](cost-of-a-payment.md)
 - [The highest rate on one machine](throughput.md)
 - [31 to 1,000 voters on separate machines](scale.md)
 - [Where the time goes on 31 machines](where-time-goes.md)

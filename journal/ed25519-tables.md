@@ -96,6 +96,8 @@ Microseconds per signature with 31 keys, on a busy Zen 5 with each backend force
 
 With IFMA they gain nothing, presumably because the entries come from slower caches. Batch verification was not tried again: decompressing R alone takes about 260 multiplications, and 56 terms take 392.
 
+The AVX2 field has since moved to FMA, and tables are built on the vector lanes ([cost-of-a-payment.md](cost-of-a-payment.md)).
+
 ## Checks
 
 The field is compared with big integers on values with extreme limbs. The tables are compared with ed25519-zebra on

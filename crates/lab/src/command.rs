@@ -49,7 +49,7 @@ pub struct TargetOptions {
     /// The memory for batches that are signed ahead of their time.
     #[arg(long, default_value_t = 1024)]
     lookahead_mib: u32,
-    /// Each client has its own connections, and runs on one thread [default: one for each 13,000 batches/s].
+    /// Each client has its own connections, and runs on one thread [default: one for each 13,000 batches/s, or 3,250 in a new cluster].
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=8))]
     clients_per_bank: Option<u8>,
 }
@@ -275,7 +275,7 @@ pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
     let workload = if debtors.is_some() { workload.with_whole_rate() } else { workload };
     let (daily_bytes, client_counts) = (
         workload.estimate_daily_bytes(duration_s.as_secs_f64()),
-        workload.list_client_counts(cluster.is_local),
+        workload.list_client_counts(cluster.is_local && gateways.is_none()),
     );
     Run {
         target: &target,

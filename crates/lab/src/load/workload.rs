@@ -168,9 +168,9 @@ impl Workload {
     }
 
     /// Returns the number of clients that each bank needs, by index.
-    /// If `is_local`, all nodes run on this machine.
-    pub fn list_client_counts(&self, is_local: bool) -> Vec<usize> {
-        let client_rate = if is_local { SHARED_CLIENT_RATE } else { CLIENT_RATE };
+    /// If `shares_cores`, the clients verify receipts on the machine that runs all nodes.
+    pub fn list_client_counts(&self, shares_cores: bool) -> Vec<usize> {
+        let client_rate = if shares_cores { SHARED_CLIENT_RATE } else { CLIENT_RATE };
         let count_clients = |(bank, rate): (usize, f64)| {
             let rate = if self.debtors.contains(&bank) { rate } else { 0.0 };
             ((rate / client_rate).ceil() as usize).clamp(1, MAX_CLIENT_COUNT)
@@ -390,6 +390,8 @@ mod tests {
             let daily_bytes = workload.estimate_daily_bytes(60.0);
             assert_eq!(daily_bytes <= meridel_ledger::DEFAULT_DAILY_BYTES, is_default_enough, "{arguments}");
         }
+        let workload = build_workload("lab --rate 40000 --skew 0", 0..8);
+        assert_eq!(workload.list_client_counts(true).into_iter().max(), Some(2));
     }
 
     #[test]
