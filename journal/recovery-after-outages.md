@@ -62,6 +62,7 @@ The drill then kills and restarts another voter, and its longest wait was **1,74
 | The receiver shortens them when that leader connects | 4,756 instead of 4,979 ms. But voters whose connections open later time out alone, and stay out of the view for its whole term. Not kept. |
 | All timers of the outbox stop during a stall | An isolated node then never refused a batch without its predecessor. |
 | A restart gives 5 s of allowance, and a lost quorum ends a debtor's overload | After a restart of all four voters the longest wait was 8.1-9.3 s, against 7.5-8.4 with 0.5.0. Together they also failed the campaign's check of refusals under overload in 10 of 1,141 schedules. Not kept. |
+| Seed 55000023 of `campaign --voters 50 --no-wide-area` has missed the rate under overload since these changes. The credit returns only if the links have had no queue. | It fails with that, and also if the credit never returns. So that is not the cause, which is not traced. Not kept. |
 | Moving a bank sooner from a node whose latency rises by 230 ms in each second: the rival's latency as the threshold of the next comparison, also for the age of open batches, or samples 10 ms apart | In the selector's model the median move came after 1,170, 1,170 and 1,150 ms, against 1,180. The last failed two tests. None was kept. |
 
 ## What stands in the way

@@ -118,3 +118,15 @@ fn without_lanes_blocks_overlap_only_as_far_as_distance_explains_the_prepare_tim
         assert_eq!(pace, expected, "{prepare_us}");
     }
 }
+
+#[test]
+fn half_of_the_credit_returns_after_an_outage_but_not_after_a_shorter_stall() {
+    for (stall_us, expected) in [(4_000_000, true), (900_000, false)] {
+        let mut pacing = Pacing::new(QUORUMS, true);
+        pacing.record_prepared_block(0, 0, &build_timing(0));
+        let credit_bytes = pacing.get_credit_bytes();
+        (0..stall_us).step_by(20_000).for_each(|now_us| pacing.adjust_credit(now_us, &build_timing(now_us)));
+        pacing.record_prepared_block(0, 0, &build_timing(stall_us));
+        assert_eq!(pacing.get_credit_bytes() >= credit_bytes / 2, expected, "{stall_us} us");
+    }
+}
