@@ -20,6 +20,8 @@ over the newer database. The commit counter noticed, so no answer was wrong, but
 
 **Cost.** About three more syncs each minute, and at the end of a command without a gateway.
 
-**Not covered.** If a backup's reader prevents the new start when the gateway stops, whichever connection closes last deletes the whole log.
+A second model tester found that `gateway backup` deleted the log of a killed gateway in the same way. It now leaves that log.
 
-**Tests.** `log_that_returns_damaged_after_its_truncation_loses_no_commit` and `log_that_returns_damaged_after_a_command_has_deleted_it_loses_no_commit` damage each block in turn. Without the fix they fail with "2 of 11" and "11 of 12 commits".
+**Not covered.** SQLite still deletes a valid log if the last process ends with an error of the journal, or if another connection prevents the new start and closes first. `SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE` on every connection would cover both, and was not tried.
+
+**Tests.** `log_that_returns_damaged_after_its_truncation_loses_no_commit` and `log_that_returns_damaged_after_a_command_has_deleted_it_loses_no_commit` damage each block in turn. Without the fix they fail with "2 of 11" and "11 of 12 commits". `backup_keeps_the_log_of_a_killed_gateway` covers the backup.

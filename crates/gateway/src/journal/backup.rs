@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridel_types::encode;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, OpenFlags, config::DbConfig};
 use serde::Serialize;
 
 use super::{
@@ -127,6 +127,9 @@ impl Journal {
 fn copy_journal(path: &Path, copy_path: &Path) -> Result<BackupSummary> {
     let source = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     source.busy_timeout(LOCK_TIMEOUT)?;
+    // As the last connection, it would delete the log of a killed gateway without `restart_log`.
+    let has_log = Files::new(path).build_path("-wal").exists();
+    source.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, has_log)?;
     let version: u32 = source.pragma_query_value(None, "user_version", |row| row.get(0))?;
     // The copy keeps its version, so the release that wrote the journal can restore it.
     ensure!(
@@ -184,4 +187,27 @@ fn complete_legacy_copy(copy: &Connection, expected_count: u64) -> Result<(usize
     }
     legacy_records::put_value(copy, &Table::LostSignatures.build_key(&[]), &encode(&None::<u64>))?;
     Ok((sequences.len(), count))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::database::Database, *};
+
+    #[tokio::test]
+    async fn backup_keeps_the_log_of_a_killed_gateway() {
+        let [running, killed, backup] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let [path, killed_path, backup_path] =
+            [&running, &killed, &backup].map(|directory| directory.path().join("journal.sqlite"));
+        let (database, _exit) =
+            Database::open(&path, JOURNAL_VERSION, None, Limits::default(), |_, _| Ok(())).unwrap();
+        let put_value = |records: Records| records.put_value(&Table::NextSequence.build_key(&[]), &1u64);
+        database.run_operation(put_value).await.unwrap();
+        for extension in ["sqlite", "sqlite-wal", "sqlite-commits"] {
+            fs::copy(path.with_extension(extension), killed_path.with_extension(extension)).unwrap();
+        }
+        let read_log = || fs::read(killed_path.with_extension("sqlite-wal")).ok();
+        let expected = read_log().filter(|log| !log.is_empty()).unwrap();
+        copy_journal(&killed_path, &backup_path).unwrap();
+        assert!(read_log() == Some(expected), "the backup has changed or deleted the log");
+    }
 }
