@@ -50,16 +50,18 @@ Three alternating pairs on 15 cores of a host whose other jobs had a low priorit
 
 | | b45ff0d8 | 15d05864 |
 |---|---|---|
-| Share of the load with a receipt | 68%, 68%, 68% | 99%, 92%, 97% |
+| Share of the load with a receipt | 68%, 68%, 68% | 98%, 92%, 97% |
 | p99 of a receipt, ms | 8,077, 8,036, 8,741 | 1,251, 2,654, 2,324 |
 | p50 / p99 of a refusal, ms | 62 / 1,761, 154 / 2,310, 105 / 1,933 | 272 / 971, 549 / 2,114, 766 / 2,048 |
 | View changes | 3, 3, 4 | 0, 2, 1 |
 
-So b45ff0d8 does not collapse on 15 whole cores. The earlier 3 to 16% were on hosts that took a part of them.
+So b45ff0d8 did not repeat its earlier 3 to 16% here. The hosts of those runs were probably busier.
 
 ## Under churn, on 32 cores
 
-On a quiet machine, `--churn-interval-s 3` had a p99 of 576 and 565 ms at 3cda72f7, and 544 and 578 without overlap. The earlier 859 to 2,877 ms of b45ff0d8 did not recur: pings showed 1 to 7 ms, so blocks did not overlap.
+On a quiet machine, `--churn-interval-s 3` had a p99 of 576 and 565 ms at 3cda72f7, and 544 and 578 without overlap. The earlier 859 to 2,877 ms of b45ff0d8 did not recur there, and was not bisected.
+
+In three alternating pairs on another quiet machine, 766001fb had a p99 of 10,666, 580 and 573 ms, and 15d05864 of 451, 434 and 488. The first of those runs had five view changes, and the others none.
 
 ## What failed
 
