@@ -76,6 +76,7 @@ Each file records one design decision: the problem, every option with its number
 - [No instruction in a payment file is ignored](payment-instructions.md)
 - [Cancellations in the ledger's state](cancellations.md)
 - [The store of the gateway's journal](gateway-store.md)
+- [A gateway under a lasting load](gateway-endurance.md)
 - [Signing without a fresh read](gateway-reads.md)
 - [Waiting transfers in the gateway and the clients](queue-at-the-gateway.md)
 - [What stops a payment](payment-identity.md)

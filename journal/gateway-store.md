@@ -80,7 +80,7 @@ With the funded debtor, one run on a RAM disk of the shared machine (load averag
 It fell up to 94 s behind its schedule, and the rest was unanswered at the deadline; I did not trace that to the other load. A restart took 0.1 s, and 10,000 open requests 628 MiB. A RAM disk shows neither the writes nor the cost of syncs.
 
 **The funding was not the only cause.** On a quiet machine at 8d0fccac, with no rejected transfer, the minutes had 9,988, 10,005, 9,980, 8,367, 4,965, 7,980, 6,086, 10,747 and 13,143 receipts a second. The load fell 81 s behind, and 498,352 of 5.05 million were unanswered at the deadline.
-The gateway used 4.4 cores, 738 MiB and 7.2 kB for each payment, and there was no violation. The dip begins at about 2.2 million payments and ends by itself, which suggests a large merge. Whether it is the gateway's, the nodes' or the lab's is not isolated.
+The gateway used 4.4 cores, 738 MiB and 7.2 kB for each payment, and there was no violation. The dip begins at about 2.2 million payments and ends by itself, which suggests a large merge. Whether it is the gateway's, the nodes' or the lab's is not isolated. [Later runs](gateway-endurance.md) ruled out the journal's merge.
 
 The journal alone (`time_journal`, one run on the shared machine) kept its rate: in each of the first eight half millions it took 9,688 to 11,475 payments a second, 10,306 in the first and 10,976 in the eighth.
 Its thread went from 73 to 88 us for each, and the peak memory to 848 MiB. It wrote 8.1 to 11.5 kB for each, so **the budget of 8 kB is missed** there. I have not separated the log, its checkpoints and the merges in that figure.

@@ -49,7 +49,7 @@ The first three were measured only together, and with more load threads: p99 at 
 
 ## What is left
 
-- **A chain moves to one node only,** because the others lack its predecessors. So a gateway moves at most 2,500 payments a second.
+- **A chain moves to one node only,** because the others lack its predecessors. So a gateway moves at most 2,500 payments a second, and [stays above that rate](bugs/fast-chain-splits-between-nodes.md).
 - A liar can pass a comparison and then withhold batches. That costs one hedge delay, and the next rival is another voter.
 - A node that is slow only to send is not found, because the copy then speeds up the original.
 - The Python client does not compare nodes, and hedges of large batches are unchanged.
