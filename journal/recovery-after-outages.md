@@ -48,11 +48,12 @@ To imitate that, each thread of one of four voters was pinned to a core on which
 | Limit | Seen as | Change | Result |
 |---|---|---|---|
 | Four replay jobs are 6 ms of work, so the executor and the ordering thread stopped whenever either did | 92,000-178,000 entries a second, with 32 MiB waiting | 32 jobs. A job leaves out the layers that the table has gained since it was queued. | 143,000-188,000. After a pause of 2 s at 100,000 a second the voter was within 5,000 entries after 7 s instead of 10. |
-| The servers' pace had a target of 6 or 12 ms, where the lanes' has tripled, and a dip below 16 MB/s ended their least share | 200-480 kB/s at a server with a queue of 8 to 29 ms; the voter never caught up at 140,000 a second | A ledger counts as heavy while the lanes' targets are raised, and up to 11 servers raise theirs too | See below |
+| The servers' pace had a target of 6 or 12 ms, where the lanes' has tripled, and a dip below 16 MB/s ended their least share | 200-480 kB/s at a server with a queue of 8 to 29 ms; the voter never caught up at 140,000 a second | A ledger counts as heavy while the lanes' targets are raised, and up to 11 servers raise theirs too | With the other changes, 280,000 entries a second, and it voted after 3 s. The machine was less busy in that run. |
 | It [throttled the busiest owners](bugs/lagging-voter-throttles-owners.md) | Connections closed every 6 s | Late blocks pay for their owners' debts | No throttle in the simulated case |
 
 With all three, a voter that had paused for 4 s at 130,000 single payments a second voted again after 1,441, 1,657 and 1,444 ms, against 1,867, 2,084 and 2,317 with 0.5.0. That host was not starved.
-The drill then kills and restarts another voter, and its longest wait was **1,740, 454 and 2,226 ms against 518, 1,029 and 1,027**, with one more view change in the two long runs. That is not traced.
+The drill then kills and restarts another voter, and its longest wait was **1,740, 454 and 2,226 ms against 518, 1,029 and 1,027**, with one more view change in the two long runs. Two more pairs at 80,000 a second on a busy machine gave **5,480 and 353 against 1,020 and 692**.
+In the run with 5,480, a handover came just after the kill, when the quorum needed the voter that had returned, and the next view hardly committed for 2 s. **This may be a regression, and is not traced.**
 
 ## What failed
 
