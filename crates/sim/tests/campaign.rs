@@ -1,6 +1,6 @@
 //! A slice of the campaign, with real signatures.
 
-use meridel_sim::{CampaignOptions, LoadOptions, Mark, ScheduleOptions, run_campaign, run_schedule};
+use meridel_sim::{CampaignOptions, Check, LoadOptions, Mark, ScheduleOptions, run_campaign, run_schedule};
 use rayon::prelude::*;
 
 fn build_options() -> ScheduleOptions {
@@ -133,4 +133,18 @@ fn a_wide_area_run_adds_to_the_ordinary_run_of_its_seed() {
             assert!(counts[&name] >= count, "seed {seed} reaches {name} less often than its ordinary run");
         }
     }
+}
+
+/// Any change to the replica alters each run, so the issue counts as fixed once all seeds pass.
+#[test]
+#[should_panic(expected = "fail the overload check")]
+fn known_issue_an_overloaded_ledger_on_slow_links_misses_its_limits() {
+    let options = ScheduleOptions { has_wide_area: true, ..ScheduleOptions::default() };
+    let fails_under_overload = |seed: &u64| {
+        let violation = run_schedule(*seed, &options).violation;
+        violation.is_some_and(|violation| violation.check == Check::Throughput)
+    };
+    let seeds = [7_301_120, 7_303_290, 32_019_569, 32_023_160].into_par_iter().filter(fails_under_overload);
+    let seeds: Vec<_> = seeds.collect();
+    assert!(seeds.is_empty(), "{seeds:?} fail the overload check");
 }
