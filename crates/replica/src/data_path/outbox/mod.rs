@@ -285,7 +285,9 @@ impl Outbox {
         // Proofs and motions commit during a halt too.
         if batches.clone().next().is_some() {
             self.clock_us += MAX_COMMIT_GAP_US.min(gap_us);
-            self.outage_allowance.record_commit(self.find_unserved_since_us(), now_us);
+            // Without lanes, the commits of an overloaded ledger can be as far apart as an outage lasts.
+            let waiting_since_us = self.find_unserved_since_us().filter(|_| self.has_lanes);
+            self.outage_allowance.record_commit(waiting_since_us, now_us);
         }
         for batch in batches.clone() {
             while self.entries.record_service(batch.debtor, now_us)

@@ -383,3 +383,13 @@ fn while_most_lanes_are_full_an_origin_hands_off_only_what_has_recently_committe
         assert!(expected_counts.contains(&placed_counts[0]) && placed_counts[2] >= 4, "{placed_counts:?}");
     }
 }
+
+#[test]
+fn a_gap_between_commits_extends_the_limits_on_waits_only_with_lanes() {
+    for (has_lanes, expected_us) in [(true, 2_000_000), (false, 0)] {
+        let mut outbox = build_outbox(&build_batches("a"));
+        outbox.set_conditions(has_lanes, TIMEOUT_US);
+        outbox.record_commit([build_batch(2, "other", 1)].iter(), 2_000_000);
+        assert_eq!(outbox.outage_allowance.get_us(), expected_us, "has_lanes is {has_lanes}");
+    }
+}
