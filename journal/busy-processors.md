@@ -100,3 +100,4 @@ One simulated run, of 65 voters on four cores at half the speed, committed 44% o
 
 A new epoch of 1,000 voters has lost its first view on real machines. Its first block passes through relays, and has only the timeout of a direct one. Simulated exclusions ended no view, though: with 101 voters of which 20 or 24 were frozen, at a 12th of the speed
 or on 50 Mbit/s, and with 301 at a sixth of the speed. So that timeout was not changed.
+`half_of_the_load_commits_on_shared_cores_that_any_block_keeps_busy` failed without these changes.

@@ -26,3 +26,5 @@ The host was noisy during two of the new commit's runs.
 | Peak, p99 in ms | 33.8; 19.3; 22.8; 19.1 | 58.2; 35.4; 32.8; 36.7 |
 
 **The p99 at peak is worse in every pair, and so is the longest wait under a CSV overload.** The former was [the first pings](bugs/first-pings-slow-the-first-second.md), and the latter [is now half of 0.5.0's](gateway-endurance.md#large-files). A profile showed the same processor time in the journal's thread for both versions.
+
+Both are fixed since: the [first pings](bugs/first-pings-slow-the-first-second.md), and the [scan's syncs](gateway-endurance.md).

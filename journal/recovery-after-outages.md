@@ -30,7 +30,11 @@
 | Two of four voters paused for 4 s at 75,000 a second, three alternating runs on 32 cores | 7,705, 10,060, 8,348; 105,000-112,000 | 4,694, **6,230**, 4,669; 10-2,478 |
 | 31 machines at 75,000 a second, a partition of 4.1 s, one run each, at f0bfa23b | 8,724; 121,678 | **6,455**, with a p99 of 5,308 in the worst second; none |
 
+Three later [alternating runs on 31 machines](where-time-goes.md#question-17) gave 6,509, **13,771** and 8,610, against 13,238, 9,773 and 10,232.
+
 The run with 6,230 waited 65 core-seconds for its host, against 1 to 22 in the others.
+
+`half_of_the_credit_returns_after_an_outage_but_not_after_a_shorter_stall` failed without the credit's return.
 
 ## A voter that returns
 
@@ -54,6 +58,7 @@ To imitate that, each thread of one of four voters was pinned to a core on which
 With all three, a voter that had paused for 4 s at 130,000 single payments a second voted again after 1,441, 1,657 and 1,444 ms, against 1,867, 2,084 and 2,317 with 0.5.0. That host was not starved.
 The drill then kills and restarts another voter, and its longest wait was **1,740, 454 and 2,226 ms against 518, 1,029 and 1,027**, with one more view change in the two long runs. Two more pairs at 80,000 a second on a busy machine gave **5,480 and 353 against 1,020 and 692**.
 In the run with 5,480, a handover came just after the kill, when the quorum needed the voter that had returned, and the next view hardly committed for 2 s. **This may be a regression, and is not traced.**
+With 7 voters at 20,000 a second it did not show: 319 to 442 ms in four runs, against 323 to 522 with 3cda72f7.
 
 ## What failed
 
@@ -68,7 +73,7 @@ In the run with 5,480, a handover came just after the kill, when the quorum need
 
 ## What stands in the way
 
-1. **On 31 machines the longest wait is 2.4 s beyond the partition.** The first receipt comes 0.65 s after the heal: connections open within 500 ms, and three leaders miss the short limit that follows a failed view meanwhile. Under 1% of the oldest batches take 1.1 s longer than the rest, which is not traced.
+1. **On 31 machines the longest wait is 2.4 s beyond the partition, and up to 9.7 s for a bank on a starved host.** The first receipt comes 0.65 s after the heal: connections open within 500 ms, and three leaders miss the short limit that follows a failed view meanwhile. Under 1% of the oldest batches take 1.1 s longer than the rest, which is not traced.
 2. **A restart of all nodes** leaves the backlog in the clients. They have tried every node, so it arrives at random ones, in random order, and is refused: 3.5 to 5.3 s beyond the 4 s, with the start's own time.
 3. **A bank that was overloaded in the 3 s before an outage** gets no allowance.
 4. **Lanes share the ledger equally while every bank has a backlog,** so the largest falls further behind until the small ones have drained. By calculation that is 0.9 s at half of the highest rate.

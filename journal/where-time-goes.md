@@ -393,13 +393,48 @@ None gained. In one run with nice 8, the largest bank's host lost 4 cores, and i
 
 Do the fixes hold row 20's latency and row 36's waits in three alternating runs of full length, and is peak no worse? Other machines answer that, so that the thresholds of question 16 meet hosts which they were not chosen on.
 
+### Result (ms)
+
+The new build of the first table is 1d3e6b32 with the changes up to 15d05864 and 1ea69650. That of the second is 237d1baf. All machines had IFMA, and a warm-up run came first. No run had a violation or an unanswered batch.
+
+| 150,000 of one for 60 s, in this order | New | 0.5.0 | New | 0.5.0 | New | 0.5.0 |
+|---|---|---|---|---|---|---|
+| p50 / p99, against the limit of 63 | 111 / 869 | 130 / 897 | 116 / 308 | 124 / 456 | 124 / 420 | 126 / 391 |
+| The median second's | 111 / 272 | 129 / 300 | 114 / 217 | 121 / 260 | 119 / 244 | 122 / 253 |
+| p99 of the median / the worst bank | 186 / 1,679 | 401 / 1,802 | 234 / 549 | 303 / 856 | 258 / 522 | 281 / 504 |
+| The longest wait; refused | 3,127; 1,081 | 4,858; 0 | 1,027; 0 | 1,478; 0 | 968; 0 | 1,055; 0 |
+| Changes of leader that no term explains | 1 | 1 | 2 | 2 | 1 | 2 |
+| A typical batch: outbox, proposal, data, execution, prepare, sync, commit | 0, 46, 5, 3, 19, 5, 22 | 0, 55, 5, 4, 20, 6, 22 | 0, 50, 5, 4, 18, 5, 21 | 0, 54, 5, 4, 18, 5, 21 | 0, 52, 6, 5, 17, 6, 21 | 0, 52, 7, 5, 19, 6, 21 |
+| The slowest 1% | 45, 93, 238, 72, 5, 12, 14 | 23, 311, 80, 39, 26, 23, 20 | 3, 176, 46, 20, 25, 21, 20 | 6, 239, 27, 20, 21, 12, 18 | 1, 216, 33, 23, 24, 15, 22 | 15, 203, 41, 39, 21, 33, 17 |
+| The median node's cores; its machine's idle ones | 2.58; 3.6 | 2.67; 3.6 | 2.51; 4.0 | 2.60; 3.8 | 2.55; 3.8 | 2.60; 3.5 |
+| Stolen cores, median / 90% / worst | 0.3 / 1.6 / 3.9 | 0.4 / 1.2 / 2.6 | 0.3 / 1.0 / 3.4 | 0.3 / 0.9 / 1.8 | 0.4 / 0.9 / 3.4 | 0.6 / 1.2 / 2.1 |
+| Voters that replayed | 2 | 1 | 3 | 0 | 1 | 1 |
+
+In the second new run, the median block committed at half / 90% / the last of the machines after 66 / 71 / 588. The median node's pool took 1.13 cores, its ordering thread 0.48, its executor 0.28 and its network thread 0.19. It sent 156 Mbit/s, and its disk was busy for 10% of the time.
+
+- **p50 is within twice the limit in all three runs. p99 is not halved:** it is 0.97, 0.68 and 1.07 of 0.5.0's.
+- **The largest bank's machine is full.** In the first run its node took 3.0 cores, its load process 1.7, and the host 0.7, beside the tunnels. Its calls started up to 0.66 s late, its clients moved to other nodes and back, and it had 70% of the slowest 1%.
+- **That bank's turn to lead fell into all six runs, and never lasted.** It followed well enough not to pass its turn, and resigned after 0.5 to 1.1 s. In the other two new runs, three quarters of the slowest 1% fell into that time and the handovers around it.
+- More voters replayed with the new build, whose worst machine also lost more cores in each pair. These runs cannot separate the two.
+
+| | New | 0.5.0 |
+|---|---|---|
+| 75,000 of one, a partition of 4 s without a quorum: the longest wait | 6,509, **13,771**, 8,610 | 13,238, 9,773, 10,232 |
+| Refused | 185, 4,231, 590 | 191,077, 188,079, 131,645 |
+| The worst machine's stolen cores | 2.1, 3.9, 3.6 | 4.5, 3.2, 2.8 |
+| Then a site is killed for 5 s: views that failed at its return | None; one suspected leader was skipped | None |
+| Peak, 12 s | 76 / 88, 76 / 90, 75 / 95 | 76 / 89, 77 / 103, 78 / 94 |
+
+The longest time without a receipt was 4.6 to 4.8 s with both. In the two worse new runs, the second largest bank's machine lost 3.9 and 2.7 cores, and its node replayed over 300,000 entries; that bank had the longest waits.
+Both builds then pass through 5 to 8 views in the second after the heal.
+
 ## What stands in the way
 
-The limit is 63 ms. At 150,000 single payments a second, p50 is 1.7 to 3.4 times that, and p99 2.8 to 5.6 times in short runs and over 20 times in those of a minute.
+The limit is 63 ms. At 150,000 single payments a second, p50 is 1.8 to 2.0 times that. The best second's p99 is 2.1 to 2.8 times, and that of a minute 4.9 to 14.
 
-1. **A busy bank on a starved host.** A client now leaves a slow node, but its own threads need 27 to 36 us for each batch, and share that host.
-2. **Voters that stay behind.** One that loses 3 of 8 cores replays for the whole run. With 7 such voters, every quorum waits for the slowest of the rest, and p50 triples.
-3. **The way to a block** takes 46 to 218 ms for a typical batch, against 30. The leader executes one block at a time, and the largest bank hands off up to three quarters of its batches.
-4. **Changes of leader under load.** There were ten in a minute, where the term explains two, and each successor inherits the backlog.
-5. Threads wait for a core for 30 to 55% as long as they run, on machines that are a third idle. Scheduler hints gained nothing on one machine ([node-stages.md](node-stages.md)).
+1. **A busy bank's machine.** The node, the load and the tunnels leave the largest bank 1 to 2 idle cores of 8. A node whose jobs are slow could hand off more of its batches, which saves 29 of 30 copies; that was not tried.
+2. **A slow leader still leads for 0.4 to 1.1 s,** and a resignation is a change of leader. Leading adds 0.6 cores, so a follower's latency predicts only the worst cases.
+3. **A client leaves a node that slows down only after about a second** ([the attempts](recovery-after-outages.md#what-failed)). The node knows sooner, but no message tells the client.
+4. **Voters that lose 3 to 4 of 8 cores** still fall behind.
+5. **The way to a block** takes 46 to 52 ms, against 30: the leader's verification, the wait for the next block, and its execution. The stages after it take 52 to 55, against 33.
 6. **Above 64 voters,** a lasting leader sends 12 copies of each block, and at 1,000 an epoch can lose its first view.

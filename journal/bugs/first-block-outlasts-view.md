@@ -20,4 +20,4 @@ On real processes, with one pause of the leader in 45 s, 3cda72f7 had 22 and 30 
 
 **Cost.** With over 42 voters and Ed25519, a new view takes one more hop, and faulty relays can delay its first block by a repair.
 
-**Test.** `the_next_leader_of_sixty_five_voters_on_10_mbit_s_commits_soon_after_a_crash` allows 400 ms for the first commit. That takes 262 ms, and 507 ms with direct copies.
+**Test.** `the_next_leader_of_sixty_five_voters_on_10_mbit_s_commits_soon_after_a_crash` allows 400 ms for the first commit. That takes 262 ms, and 507 ms with direct copies. It failed without the fix.

@@ -31,3 +31,5 @@ The first version timed an execution from its parent's result. A voter's queued 
 That needs a load whose blocks exceed 32 KiB, and their waste budgets bound it. A turn that is passed counts as a view, and costs one more exchange of timeouts.
 
 **Tests.** `a_slow_leader_resigns_although_it_keeps_up_with_the_load` and `a_slow_voter_passes_its_turn_without_ordering_a_block`. Both failed on the earlier rule.
+
+**Not fixed.** On other machines, the largest bank's node followed well and still led for 0.5 to 1.1 s before it resigned ([question 17](../where-time-goes.md#question-17)).
