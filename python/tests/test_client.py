@@ -120,6 +120,25 @@ def run_call(attempt, nodes):
     return failover.Call(attempt, nodes, context, membership, 60, latency).run()
 
 
+def test_the_timeout_of_a_call_replaces_no_failure_of_a_node(monkeypatch):
+    clock = types.SimpleNamespace(offset=0, monotonic=lambda: time.monotonic() + clock.offset)
+    monkeypatch.setattr(failover, "time", clock)
+    sessions = []
+
+    def fail_attempt(session):
+        sessions.append(session)
+        if len(sessions) == 1:
+            raise meridel.MeridelError("malformed", "the first answer")
+        # Lets the call wait for a result before its deadline passes.
+        time.sleep(0.1)
+        clock.offset = 60
+        raise meridel.NodeError("unavailable", "timed out")
+
+    with pytest.raises(meridel.NoAnswerError) as raised:
+        run_call(fail_attempt, [transport.Node("B001ZZT0", "127.0.0.1:1", bytes(32))])
+    assert (raised.value.code, raised.value.failures["B001ZZT0"].code) == ("timeout", "malformed")
+
+
 def test_asks_no_other_node_while_it_verifies(start_node):
     sessions = []
 

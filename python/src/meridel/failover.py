@@ -232,7 +232,8 @@ class Call(Generic[T]):
                 if isinstance(result, tuple):
                     self._record_answer()
                     return result[0]
-                if session in self._active:
+                # An attempt that the call's own timeout has ended says nothing about its node.
+                if session in self._active and time.monotonic() < self._deadline:
                     self._record_failure(session, result)
                     hedge_time, is_hedge = 0.0, False
             raise self._build_error("timeout", f"no verified answer within {self._timeout} s")
