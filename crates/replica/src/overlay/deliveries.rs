@@ -81,7 +81,7 @@ struct Delivery {
     groups: Vec<(BankId, Vec<BankId>)>,
     attempt_count: u32,
     sent_us: u64,
-    /// When half of the relays had voted.
+    /// When half of the relays had voted. It is never before `sent_us`.
     answered_us: Option<u64>,
 }
 
@@ -305,7 +305,7 @@ impl Deliveries {
         let mut next_us = None;
         for (index, delivery) in self.pending.iter_mut().enumerate() {
             if context.is_behind_first_block {
-                delivery.sent_us = context.now_us;
+                (delivery.sent_us, delivery.answered_us) = (context.now_us, None);
                 continue;
             }
             let deadline_us = delivery.update_deadline_us(context, votes);

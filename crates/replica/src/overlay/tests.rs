@@ -232,3 +232,28 @@ fn a_silent_group_is_served_by_a_working_relay_and_then_directly() {
     let repaired = [(Some(6), vec![2]), (None, vec![3, 4, 1])];
     assert_eq!(take_routes(&mut deliveries), [working, repaired].concat());
 }
+
+/// The relays have answered a block when the leader repeats the view's first block directly.
+#[test]
+fn a_delivery_is_timed_again_after_it_has_waited_behind_the_first_block() {
+    let mut fixture = Fixture::new(13, 3);
+    let key = fixture.insert_block(0, fixture.get_root_key(), 0);
+    let block = Relayed::Proposal(Arc::clone(&fixture.chain.find_block(key).unwrap().proposal));
+    let cluster = TestCluster { inactive: Vec::new(), voted: (5..13).collect() };
+    let mut deliveries = Deliveries::default();
+    deliveries.send_message(block, list_banks(1..13), (3, true), &cluster, 0);
+    let due_ms = (0..1_000).find(|time_ms| {
+        let context = RepairContext {
+            now_us: 1000 * time_ms,
+            timeout_us: 500_000,
+            prepare_us: 0,
+            distance_us: 30_000,
+            certified_us: 0,
+            committed_us: 0,
+            min_rank: Rank::default(),
+            is_behind_first_block: (10..=200).contains(time_ms),
+        };
+        deliveries.take_due_delivery(&context, &cluster, &cluster).is_ok()
+    });
+    assert_eq!(due_ms, Some(300));
+}
