@@ -58,4 +58,9 @@ A copy that 0.5.0 held at the upgrade stays exempt, since the record cannot show
 The first runs with these rules showed one that was too strict. In seed 502, `time_lead` reported the copy with `expires_at_ms` 0 that `meridel submit` signs for the receipt of a conflict. It cannot settle, which `execution` checks, so `time_lead` now skips exactly such a batch.
 Seed 503 showed that a `DELETE` can record its withdrawal and still get 409, if the payment is refused as late meanwhile. The documents allow that, so it counts as a cause. The same seed found [a false DS02](bugs/resent-original-ends-with-its-copy.md), which the earlier rule had excused by a restore.
 
-Seed 280001 with power losses has two violations that appear to be the check's own, and are not fixed. After a `DELETE` had cancelled another batch under a message's id, the load sent that message as a library's batch, and `scenario_result` did not allow the DU01 that followed. `gateway_loss` missed a report 103 days after its result, since it counts the retention from the message's date.
+Seed 280001 with power losses had two violations, and both were the check's own.
+
+| Rule | What happened | Why the answer was right | Now |
+|---|---|---|---|
+| `scenario_result` | A `DELETE` had cancelled other content under a numeric id. The load then paid its message as a library's batch under another spelling, with the other `atomic`, and the message got DU01. | Another `atomic` is other content. `librarys_payment_beside_a_cancelled_spelling_answers_only_for_its_own_content` shows on real processes that each spelling gets the receipt with equal content, and DU01 otherwise. | DU01 may stand beside a library's batch with another `atomic`, or another `date` than a CSV file's. Seed 920117 added one that a library sends after the answer. Five planted violations cover equal content, an earlier batch, a journal's batch and another code. |
+| `gateway_loss` | A message that was built as the clocks moved 95 days got DT04 at the old time, and 404 after 103 days. | The retention counts from the result, and the check counted from the message's date. | It counts from the day before a step for a message that is built within 3 s of it. |

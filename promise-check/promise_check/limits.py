@@ -16,3 +16,5 @@ MIN_MEMORY_SAMPLE_COUNT = 240
 
 # A gateway deletes a report after 90 days of ledger time.
 MIN_RETENTION_DAYS = 85
+# Each process sees a step of the clocks up to 1 s late, and ledger time follows with the next block.
+CLOCK_STEP_DELAY_S = 3

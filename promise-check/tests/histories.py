@@ -118,6 +118,8 @@ def build_scenario(*bodies, earliest_ms=None, request=None, sent_bodies=(), **fi
             "bank": batch["debtor"],
             "batch_id": batch["batch_id"],
             "transfers": batch["transfers"],
+            "body": b"batch_id,date",
+            "created_ms": TIME_MS,
             "start": 0,
             "earliest_ms": earliest_ms,
             "latest_ms": None,

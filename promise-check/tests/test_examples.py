@@ -52,6 +52,17 @@ gridlock = waiting, counterpart, build_resolution("settled", waiting, counterpar
 credit_first = [(2, "EUR", LARGE_AMOUNT), (2, "EUR", -LARGE_AMOUNT)]
 freezes = [body for index in range(9) for body in (freeze, build_motion("unfreeze", position=2 * index))]
 # Each example is (rule, function of one value, correct value, planted value).
+
+
+def build_refused_message(fields, reason="duplicate_message", ledger_size=1):
+    """Returns the refusal, at `ledger_size`, of a message whose transfer settles in a batch with `fields`."""
+    return build_scenario(
+        build_batch("1", "settled", **fields),
+        request=build_report("rejected", reason=reason),
+        answers=build_read(ledger_size),
+    )
+
+
 EXAMPLES = [
     (
         "execution",
@@ -423,6 +434,21 @@ EXAMPLES = [
         ),
         1,
         0,
+    ),
+    ("scenario_result", build_refused_message, {"atomic": True}, {}),
+    ("scenario_result", lambda size: build_refused_message({}, ledger_size=size), 0, 1),
+    ("scenario_result", build_refused_message, {"date": format_day(DAY - 1)}, {"date": DATE}),
+    (
+        "scenario_result",
+        lambda check: build_refused_message({"atomic": True, "history_check": check}),
+        None,
+        {"ledger_size": 0, "date": DATE},
+    ),
+    (
+        "scenario_result",
+        lambda reason: build_refused_message({"atomic": True}, reason),
+        "duplicate_message",
+        "expired",
     ),
     (
         "settled_retry",

@@ -12,7 +12,12 @@ from promise_check.formats.batches import compute_content_hash, format_day
 from promise_check.hosts.cluster import Cluster
 from promise_check.hosts.processes import Gateway
 from promise_check.json_types import JsonObject
-from promise_check.limits import DRAIN_TIMEOUT_S, GATEWAY_PROGRESS_LIMIT_S, MIN_RETENTION_DAYS
+from promise_check.limits import (
+    CLOCK_STEP_DELAY_S,
+    DRAIN_TIMEOUT_S,
+    GATEWAY_PROGRESS_LIMIT_S,
+    MIN_RETENTION_DAYS,
+)
 from promise_check.rules.transfers import compute_movements_hash
 from promise_check.runtime import wait_until
 
@@ -75,6 +80,7 @@ class GatewayWorkload:
             "is_final": False,
             "post_count": 0,
             "day": workload.get_true_day(),
+            "earliest_result_day": workload.get_earliest_result_day(),
         }
         workload.first_send_times.setdefault(payment["content_hash"], payment["start"])
         recent.append(self.payments.setdefault(payment["content_hash"], payment))
@@ -112,7 +118,9 @@ class GatewayWorkload:
         if (
             status in (200, 202)
             and not payment["is_final"]
-            and (not payment["accepted"] or payment["start"] < self.cluster.true_step_time + 3)
+            and (
+                not payment["accepted"] or payment["start"] < self.cluster.true_step_time + CLOCK_STEP_DELAY_S
+            )
         ):
             payment["accepted"] = time.monotonic()
         return self.record_report(gateway, payment, start_time, status, report)
@@ -154,7 +162,10 @@ class GatewayWorkload:
         for payment in list(self.open_payments[gateway].copy().values()):
             start_time = time.monotonic()
             status, body = gateway.send_request(f"/v1/payments/{payment['batch']['batch_id']}?wait_ms=0")
-            if status == 404 and self.workload.get_true_day() < payment["day"] + MIN_RETENTION_DAYS:
+            if (
+                status == 404
+                and self.workload.get_true_day() < payment["earliest_result_day"] + MIN_RETENTION_DAYS
+            ):
                 self.losses.append(
                     f"{gateway.bank} has no report on {payment['batch']['batch_id']}, which it has accepted"
                 )

@@ -30,7 +30,7 @@ from promise_check.hosts.cluster import Cluster
 from promise_check.hosts.processes import Node
 from promise_check.http_client import send_request
 from promise_check.json_types import JsonObject
-from promise_check.limits import PROGRESS_TIMEOUT_S
+from promise_check.limits import CLOCK_STEP_DELAY_S, PROGRESS_TIMEOUT_S
 from promise_check.runtime import wait_until
 from promise_check.specification import (
     CONDITION_CODES,
@@ -103,6 +103,12 @@ class NodeClient:
 
     def get_true_day(self) -> int:
         return int(self.get_true_time() // 86400)
+
+    def get_earliest_result_day(self) -> int:
+        """Returns the first day of ledger time on which a message that is built now can get its result."""
+        is_stepping = time.monotonic() < self.cluster.true_step_time + CLOCK_STEP_DELAY_S
+        offset_s = self.cluster.previous_true_offset_s if is_stepping else self.cluster.true_offset_s
+        return int((time.time() + offset_s) // 86400)
 
     def choose_bank(self, generator: random.Random) -> str:
         if self.cluster.nodeless_banks and generator.random() < 0.06:

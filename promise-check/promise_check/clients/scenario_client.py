@@ -99,6 +99,7 @@ class ScenarioClient:
             "transfers": transfers,
             **fields,
             "start": time.monotonic(),
+            "earliest_result_day": self.workload.get_earliest_result_day(),
             "accepted": None,
             "is_withdrawing": False,
             "is_dropped": False,
@@ -170,7 +171,7 @@ class ScenarioClient:
         elif status == 404 and self.open_messages[gateway].pop(id(message), None) is not None:
             if (
                 not message["is_dropped"]
-                and self.workload.get_true_day() < message["created_ms"] // DAY_MS + MIN_RETENTION_DAYS
+                and self.workload.get_true_day() < message["earliest_result_day"] + MIN_RETENTION_DAYS
             ):
                 self.losses.append(
                     f"{gateway.bank} has no report on {message['batch_id']}, which it has accepted"

@@ -237,6 +237,7 @@ class FaultInjector:
         )
         self.cluster.clock_offset_s = offset_s
         if is_true_time:
+            self.cluster.previous_true_offset_s = self.cluster.true_offset_s
             self.cluster.true_offset_s, self.cluster.true_step_time = offset_s, time.monotonic()
         for node in self.cluster.nodes + self.cluster.clones + self.cluster.gateways:
             node.set_clock_offset(0)

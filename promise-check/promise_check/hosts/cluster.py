@@ -49,6 +49,7 @@ class Cluster:
         # clock_offset_s is that of the voters, and true_offset_s that of the gateways. They differ while
         # ledger time runs ahead.
         self.clock_offset_s, self.true_offset_s, self.max_clock_ms, self.true_step_time = 0.0, 0.0, 0.0, 0.0
+        self.previous_true_offset_s = 0.0
         self.nodeless_banks: list[str] = []
         self.registration_times: dict[str, float] = {}
         self.lab_binary, self.key_counter = binary.with_name("meridel-lab"), itertools.count(2)

@@ -5,7 +5,7 @@ import collections
 import itertools
 from collections.abc import Callable
 
-from promise_check.formats.batches import is_derived_uetr, normalize_batch_id
+from promise_check.formats.batches import format_day, is_derived_uetr, normalize_batch_id
 from promise_check.json_types import JsonObject
 from promise_check.limits import MIN_RETENTION_DAYS
 from promise_check.record import Record
@@ -20,6 +20,20 @@ def find_scenario_messages(record: Record, batch: JsonObject) -> list[JsonObject
         if batch["transfers"]
         else None
     )
+
+
+def allows_conflict(record: Record, event: TransferEvent, message: JsonObject, proven_size: int) -> bool:
+    """Whether `message` can get DU01 at `proven_size` although `event` settles its transfer.
+
+    A library must have sent that transfer later, or in a batch that differs from `message` by its `atomic`
+    or by the `date` of a CSV file. The load sends no message with `atomic`.
+    """
+    batch = record.history[event.batch_position]["body"]["batch"]["batch"]["batch"]
+    has_other_date = not message["body"].startswith(b"<") and batch["date"] != format_day(
+        message["created_ms"] // DAY_MS
+    )
+    is_other_batch = batch["atomic"] or has_other_date or event.batch_position >= proven_size
+    return not batch.get("history_check") and is_other_batch
 
 
 def check_scenarios(record: Record, check_rule: CheckRule, get_proven_size: Callable[[float], int]) -> None:
@@ -268,7 +282,12 @@ def check_scenarios(record: Record, check_rule: CheckRule, get_proven_size: Call
                     not any(
                         event.outcome == "settled" and (not is_sent_again or event.position < proven_size)
                         for event in own_events
-                        if not is_of_other_id or event.batch_id == report.get("batch_id")
+                        if (not is_of_other_id or event.batch_id == report.get("batch_id"))
+                        # DU01 says that another batch has the id.
+                        and not (
+                            reason in ("duplicate_message", "conflict")
+                            and allows_conflict(record, event, message, proven_size)
+                        )
                     ),
                     "settled_retry" if reason == "duplicate_transfer" else "scenario_result",
                     label,
