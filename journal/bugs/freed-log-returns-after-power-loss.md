@@ -22,6 +22,7 @@ over the newer database. The commit counter noticed, so no answer was wrong, but
 
 A second model tester found that `gateway backup` deleted the log of a killed gateway in the same way. It now leaves that log.
 
-**Not covered.** SQLite still deletes a valid log if the last process ends with an error of the journal, or if another connection prevents the new start and closes first. `SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE` on every connection would cover both, and was not tried.
+SQLite also deleted a valid log if the last process ended with an error of the journal, or if another connection had prevented the new start. Every connection now has `SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE`, and clears it only after the log has started over.
+The log then stays until the next process ends cleanly.
 
-**Tests.** `log_that_returns_damaged_after_its_truncation_loses_no_commit` and `log_that_returns_damaged_after_a_command_has_deleted_it_loses_no_commit` damage each block in turn. Without the fix they fail with "2 of 11" and "11 of 12 commits". `backup_keeps_the_log_of_a_killed_gateway` covers the backup.
+**Tests.** `log_that_returns_damaged_after_its_truncation_loses_no_commit` and `log_that_returns_damaged_after_a_command_has_deleted_it_loses_no_commit` damage each block in turn. Without the fix they fail with "2 of 11" and "11 of 12 commits". `backup_keeps_the_log_of_a_killed_gateway` covers the backup, and `process_that_ends_with_an_error_keeps_the_log`, which was seen to fail without the setting, the errors.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::Result;
-use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::DbConfig};
 
 use super::LOCK_TIMEOUT;
 use crate::journal::store::Job;
@@ -35,6 +35,18 @@ pub struct Checkpoints {
     truncation_interval: Duration,
     next_truncation: Instant,
     wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+/// Opens a connection that leaves the log in place when it closes, until [`allow_log_deletion`].
+pub(super) fn open_connection(path: &Path) -> Result<Connection> {
+    let connection = Connection::open(path)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    Ok(connection)
+}
+
+/// Lets SQLite delete the log if `connection` is the last to close. It must follow a successful [`restart_log`].
+pub(super) fn allow_log_deletion(connection: &Connection) -> Result<()> {
+    Ok(connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false).map(drop)?)
 }
 
 /// Returns the number of frames, and of those that are not copied.
@@ -93,13 +105,15 @@ impl Checkpoints {
     }
 
     /// Empties the log, unless a reader such as a backup needs it. Call it between transactions.
-    pub fn truncate_log(&mut self, connection: &Connection) -> Result<()> {
+    /// Returns whether the log is empty.
+    pub fn truncate_log(&mut self, connection: &Connection) -> Result<bool> {
         // Payments must not wait for that reader.
         connection.busy_timeout(Duration::ZERO)?;
         let is_busy = !restart_log(connection)?
             || connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
         self.next_truncation = Instant::now() + if is_busy { RETRY_DELAY } else { self.truncation_interval };
-        Ok(connection.busy_timeout(LOCK_TIMEOUT)?)
+        connection.busy_timeout(LOCK_TIMEOUT)?;
+        Ok(!is_busy)
     }
 
     /// Call it between transactions.
@@ -121,7 +135,7 @@ impl Checkpoints {
         {
             let (path, database_file) = (Arc::clone(&self.path), Arc::clone(&self.database_file));
             let copy_frames = move |_: &_| {
-                let connection = Connection::open(path)?;
+                let connection = open_connection(&path)?;
                 connection.execute_batch("PRAGMA fullfsync = ON")?;
                 for _ in 0..MAX_PASS_COUNT {
                     run_checkpoint(&connection, "PASSIVE")?;

@@ -5,7 +5,7 @@ use std::{cell::RefCell, collections::HashSet, fs::File};
 use anyhow::{Context, Result, ensure};
 use rusqlite::{Connection, Transaction, TransactionBehavior};
 
-use super::{CommitCounter, LOCK_TIMEOUT, StoredJournal};
+use super::{CommitCounter, LOCK_TIMEOUT, StoredJournal, checkpoints::open_connection};
 use crate::journal::{
     legacy_records,
     locks::{GatewayLock, LockTimeout, try_lock_file},
@@ -48,7 +48,7 @@ pub fn open_files(
     let directory = File::open(path.parent().context("the path has no directory")?)?;
     ensure!(try_lock_file(&directory, LOCK_TIMEOUT)?, LockTimeout);
     let counter = CommitCounter::open(path)?;
-    let connection = Connection::open(path)?;
+    let connection = open_connection(path)?;
     connection.busy_timeout(LOCK_TIMEOUT)?;
     let mode: String = connection.pragma_query_value(None, "journal_mode", |row| row.get(0))?;
     connection.execute_batch(&format!("{DAMAGE_SETTINGS} {LOG_SETTINGS}"))?;

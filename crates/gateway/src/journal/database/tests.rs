@@ -227,6 +227,25 @@ async fn log_that_returns_damaged_after_a_command_has_deleted_it_loses_no_commit
     assert_damaged_log_loses_no_commit(&path, &link_path).await;
 }
 
+#[tokio::test]
+async fn process_that_ends_with_an_error_keeps_the_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal.sqlite");
+    let (database, exit) = create_journal_with_log(&path).await;
+    let log_path = path.with_extension("sqlite-wal");
+    let log = fs::read(&log_path).unwrap();
+    let fail = |_: Records| Err::<(), _>(std::io::Error::from(std::io::ErrorKind::StorageFull).into());
+    assert!(database.run_operation(fail).await.is_err());
+    assert!(exit.await.unwrap().is_err());
+    assert!(fs::read(&log_path).is_ok_and(|kept| kept.starts_with(&log)), "after a failed operation");
+    assert!(Database::open(&path, 5, None, SMALL_LIMITS, |records, _| fail(records)).is_err());
+    assert!(fs::read(&log_path).is_ok_and(|kept| kept.starts_with(&log)), "after a failed start");
+    let reopened = open_database(&path, None);
+    assert_eq!(reopened.0.run_operation(append_record).await.unwrap(), LOG_COMMIT_COUNT);
+    close_database(reopened).await;
+    assert!(!log_path.exists());
+}
+
 type Map = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// Writes a journal of version 4, and returns its records.

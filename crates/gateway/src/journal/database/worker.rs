@@ -15,7 +15,7 @@ use rusqlite::Connection;
 
 use super::{
     CommitCounter, Message, Operation,
-    checkpoints::{Checkpoints, restart_log},
+    checkpoints::{Checkpoints, allow_log_deletion, restart_log},
     opening::{OpenFiles, require_counted_commits},
     syncer::{Group, Syncer},
 };
@@ -86,11 +86,12 @@ impl Worker<'_> {
                 has_finished_job: false,
                 is_closing: false,
             };
-            worker.run_until_closed()
+            if worker.run_until_closed()? { allow_log_deletion(&connection) } else { Ok(()) }
         })
     }
 
-    fn run_until_closed(&mut self) -> Result<()> {
+    /// Returns whether the log has started over.
+    fn run_until_closed(&mut self) -> Result<bool> {
         let mut next = None;
         while !self.is_closing {
             next = next.or_else(|| self.receive_operation(true));
@@ -102,18 +103,18 @@ impl Worker<'_> {
             return checkpoints.truncate_log(self.connection);
         }
         if GatewayLock::is_held(self.files.get_database_path()) {
-            return Ok(());
+            return Ok(false);
         }
         // No gateway does the background work for this command.
         loop {
             self.run_locked(None)?;
             if !self.store.borrow().has_jobs() {
-                // SQLite deletes the log when its last connection closes. The operations are durable either way.
+                // The operations are durable either way.
                 self.connection.busy_timeout(Duration::ZERO)?;
-                if let Err(error) = restart_log(self.connection) {
+                return Ok(restart_log(self.connection).unwrap_or_else(|error| {
                     tracing::warn!(%error, "cannot restart the journal's write-ahead log");
-                }
-                return Ok(());
+                    false
+                }));
             }
             while !self.has_finished_job {
                 self.receive_operation(true);
