@@ -6,7 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use meridel_client::{Client, ClientError, VerifiedRead};
 use meridel_keystore::StoredKey;
-use meridel_types::{Approval, BankId, ErrorCode, KeyHandle, Motion, MotionAction, SignedMotion};
+use meridel_types::{
+    Approval, BankId, DAY_MS, ErrorCode, KeyHandle, MAX_MOTION_VALIDITY_MS, Motion, MotionAction,
+    SignedMotion,
+};
 use serde::Serialize;
 
 use crate::{
@@ -16,6 +19,9 @@ use crate::{
 
 /// A node's clock can be this far ahead of the leader that has set the time of a read.
 const MAX_CLOCK_SKEW_MS: u64 = 130_000;
+/// The validity that each further attempt adds. After a reset of ledger time, a motion must also expire later than
+/// those whose records the wrong time has deleted. An attempt that is refused for that reason never executes.
+const EXPIRY_EXTENSIONS_MS: [u64; 4] = [MAX_CLOCK_SKEW_MS, DAY_MS, 8 * DAY_MS, MAX_MOTION_VALIDITY_MS];
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
@@ -90,7 +96,8 @@ pub async fn change_freeze(arguments: FreezeArguments, should_freeze: bool, outp
 
 /// Returns the position of the motion, unless another one has had its effect first, and that of the freeze in force.
 ///
-/// A node can withhold a motion, and reverse a later command with it. So it is valid only for `timeout`.
+/// A node can withhold a motion, and reverse a later command with it. So it is valid only for `timeout`, unless
+/// the voters confirm that it needs a later expiry.
 async fn submit_own_motion(
     client: &Client,
     read: &VerifiedRead,
@@ -107,8 +114,12 @@ async fn submit_own_motion(
     // Ledger time can be far ahead of this machine's clock.
     let mut expires_at_ms = read.ledger.time_ms + timeout.as_millis() as u64;
     let mut result = submit_motion(expires_at_ms).await?;
-    if result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::MotionExpired)) {
-        expires_at_ms += MAX_CLOCK_SKEW_MS;
+    let first_expiry_ms = expires_at_ms;
+    for extension_ms in EXPIRY_EXTENSIONS_MS {
+        if !result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::MotionExpired)) {
+            break;
+        }
+        expires_at_ms = (first_expiry_ms + extension_ms).min(read.ledger.time_ms + MAX_MOTION_VALIDITY_MS);
         result = submit_motion(expires_at_ms).await?;
     }
     match result {
@@ -116,6 +127,12 @@ async fn submit_own_motion(
         Err(error) if error.get_code() == Some(ErrorCode::InvalidMotion) => {
             let controls = client.read_state(Some(bank), false).await?.controls;
             ensure!(controls.is_frozen() == should_freeze, error);
+            if should_freeze && expires_at_ms > first_expiry_ms + MAX_CLOCK_SKEW_MS {
+                let expiry = format_time(expires_at_ms);
+                eprintln!(
+                    "warning: this command's motion can freeze {bank} again until ledger time is {expiry}"
+                );
+            }
             Ok((None, controls.freeze_position))
         }
         Err(error) => {

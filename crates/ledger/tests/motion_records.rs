@@ -175,25 +175,36 @@ fn a_freeze_that_version_4_has_deleted_does_not_execute_again_after_the_upgrade(
     toggle_freeze(&mut fixture, get_bank(1)).unwrap();
 }
 
-/// No record shows whether version 4 has deleted that freeze.
+/// Decides a freeze of `bank` with the longest validity, which is the last attempt of `meridel freeze`.
+fn decide_longest_freeze(fixture: &mut Fixture, bank_index: usize) -> Result<(), Unorderable> {
+    let (bank, key) = (get_bank(bank_index), &fixture.consortium.secrets[bank_index].governance_key);
+    let motion = fixture.consortium.approve_motion(MotionAction::Freeze { bank }, u128::MAX).motion;
+    let motion =
+        Motion { version: MOTION_VERSION, expires_at_ms: fixture.time_ms + MAX_MOTION_VALIDITY_MS, ..motion };
+    let approvals = vec![Approval::new(bank, key, &motion.compute_digest())];
+    fixture.decide_item(Item::Motion(Box::new(SignedMotion { motion, approvals }))).map(drop)
+}
+
+/// No record shows whether version 4 has deleted the short freeze.
 #[test]
-#[should_panic(expected = "the freeze is refused")]
-fn known_issue_a_reset_under_version_4_blocks_a_freeze_after_the_upgrade() {
+fn after_a_reset_under_version_4_only_a_later_expiry_passes() {
     let (mut fixture, _) = build_version_4_history();
     fixture.time_ms = AHEAD_MS;
     reset_time(&mut fixture);
     upgrade_rules(&mut fixture);
-    assert!(toggle_freeze(&mut fixture, get_bank(2)).is_ok(), "the freeze is refused");
+    assert_eq!(get_error_code(toggle_freeze(&mut fixture, get_bank(2))), ErrorCode::MotionExpired);
+    decide_longest_freeze(&mut fixture, 2).unwrap();
 }
 
 #[test]
 #[should_panic(expected = "the freeze is refused")]
-fn known_issue_seventeen_freezes_under_a_wrong_time_block_the_next_after_a_reset() {
+fn known_issue_seventeen_freezes_under_a_time_over_31_days_ahead_block_the_next() {
     let mut fixture = Fixture::new(4, 1);
+    fixture.time_ms += MAX_MOTION_VALIDITY_MS;
     for _ in 0..17 {
         fixture.time_ms += DAY_MS;
         toggle_freeze(&mut fixture, get_bank(1)).unwrap();
     }
     reset_time(&mut fixture);
-    assert!(toggle_freeze(&mut fixture, get_bank(1)).is_ok(), "the freeze is refused");
+    assert!(decide_longest_freeze(&mut fixture, 1).is_ok(), "the freeze is refused");
 }

@@ -9,7 +9,7 @@ use std::{
 
 use meridel_client::get_unix_ms;
 use meridel_types::{
-    Date, ErrorCode, Item, SignedMotion,
+    DAY_MS, Date, ErrorCode, Item, SignedMotion,
     api::{ClientFrame, Request, STREAM_PREAMBLE},
     decode, encode,
 };
@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use crate::{
     governance::{install_key, rotate_key},
-    harness::{OPENING_BALANCE, Workspace, get_bank, get_config},
+    harness::{OPENING_BALANCE, Workspace, build_clock, get_bank, get_config},
 };
 
 /// Returns the arguments of `command` for bank `index`, with its key of `role`.
@@ -69,6 +69,36 @@ fn the_runbook_for_a_stolen_payment_key_stops_debits_until_the_governance_key_en
         ["debtor_frozen", "settled"]
     );
     workspace.run_json(&format!("audit {}", get_config(0)));
+}
+
+#[test]
+fn freeze_passes_after_a_reset_of_a_time_that_has_deleted_earlier_freezes() {
+    let mut workspace = Workspace::new();
+    let clock = build_clock(&workspace, workspace.date.get_start_ms() + DAY_MS / 2);
+    let devnet = workspace.create_cluster(4);
+    let restart_nodes = |workspace: &mut Workspace, day_count: i64| {
+        devnet.stop_all().unwrap();
+        let clock = workspace.clock.insert(clock.add_offset(day_count * (DAY_MS / 1000) as i64));
+        devnet.get_nodes().iter().for_each(|node| node.set_clock(clock));
+        devnet.start_all(&workspace.program).unwrap();
+        for index in 0..4 {
+            workspace.run_text(&format!("node-status --wait {} --timeout-s 600", get_config(index)));
+        }
+    };
+    let run_order = |workspace: &Workspace, command| {
+        workspace.run_json(&format!("{} --timeout-s 600", build_order(command, 0, "governance")))
+    };
+    // A bank can end eight freezes on a day, and the 33rd record deletes the first.
+    for (day_count, freeze_count) in [(3, 8), (4, 8), (5, 1)] {
+        restart_nodes(&mut workspace, day_count);
+        for command in ["freeze", "unfreeze"].repeat(freeze_count) {
+            run_order(&workspace, command);
+        }
+    }
+    restart_nodes(&mut workspace, 0);
+    workspace.pass_motion(&format!("reset-time {}", workspace.get_status()["ledger_time_ms"]));
+    let read_state = |command| run_order(&workspace, command)["is_frozen"].take();
+    assert_eq!(["freeze", "unfreeze"].map(read_state), [true, false]);
 }
 
 #[test]
