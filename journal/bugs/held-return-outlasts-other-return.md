@@ -8,4 +8,4 @@
 
 **Cost.** A return for a later day gets DT04, also one that an earlier release has accepted. Send it again later. The first fix also refused one that 0.5.0 had already signed, which then settled (found by a model tester). Such a return now waits for its copy or for the revocation. `long_held_return_is_refused_only_if_no_signed_copy_can_settle` builds the records that 0.5.0 leaves, and was seen to fail without that fix.
 
-**Test.** `held_return_is_not_paid_after_another_client_has_returned_the_credit`. Without the fix it fails at the status of the distant return; only the seed has shown the second payment. `only_a_new_return_needs_the_history_and_a_recent_original` held a return for 91 days, and now sends it on day 12.
+**Test.** `held_return_is_not_paid_after_another_client_has_returned_the_credit`. Without the fix it fails at the status of the distant return; only the seed has shown the second payment. `only_a_new_return_needs_the_history_and_a_recent_original` held a return for 91 days. It now requires DT04 for that return 91 and 81 days ahead, and then holds the same message for the longest time, 80 days, past the credit's 90.

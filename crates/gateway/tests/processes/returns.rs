@@ -64,17 +64,23 @@ fn only_a_new_return_needs_the_history_and_a_recent_original() {
     let mut cluster = Cluster::start_at_noon();
     cluster.submit_batch(cluster.build_batch("credits", &[(1, 500), (2, 500), (3, 500), (4, 500)]));
     let (early, held) = (build_return("early", 1, 5, 0), build_return("held", 2, 5, 91));
-    assert_answer(&cluster.start_gateway(1), &early, (200, "ACSC"));
-    cluster.advance_clock(12 * DAY_S);
+    let gateway = cluster.start_gateway(1);
+    assert_answer(&gateway, &early, (200, "ACSC"));
+    // A hold of 91 or 81 days is refused and takes no identifier. That of 80 days is the longest.
+    assert_answer(&gateway, &held, (422, "DT04"));
+    drop(gateway);
+    cluster.advance_clock(10 * DAY_S);
+    assert_answer(&cluster.start_gateway(1), &held, (422, "DT04"));
+    cluster.advance_clock(DAY_S);
     let gateway = cluster.start_gateway(1);
     assert_answer(&gateway, &held, (202, "PDNG"));
     cluster.devnet.stop_all().unwrap();
     assert_answer(&gateway, &early, (200, "ACSC"));
     assert_answer(&gateway, &held, (202, "PDNG"));
-    assert_eq!(gateway.post_xml("", &build_return("new", 3, 5, 12)).to_error(), (503, "unavailable".into()));
+    assert_eq!(gateway.post_xml("", &build_return("new", 3, 5, 11)).to_error(), (503, "unavailable".into()));
     drop(gateway);
 
-    cluster.advance_clock(77 * DAY_S);
+    cluster.advance_clock(78 * DAY_S);
     let gateway = cluster.start_gateway(1);
     assert_answer(&gateway, &build_return("again", 1, 5, 89), (409, "AM05"));
     assert_answer(&gateway, &build_return("new", 3, 5, 89), (200, "ACSC"));
