@@ -56,4 +56,3 @@ The journal revokes the signature with one entry, under any version, and then an
 ## What stays open
 
 - A leg that 0.5.0 withdrew, if no journal has its report any longer: its hash does not show that it had terms, and cannot be inverted. To a new journal, the leg without its terms equals a correction with other transfers under that id, which must be paid.
-- A library's copy under another spelling, after a library's own cancellation: libraries compare ids exactly.

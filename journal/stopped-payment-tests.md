@@ -37,11 +37,11 @@ Wrong variants 70 to 74 revert rules 1 to 4 one at a time. The 32 seeds of CI ca
 
 | Find | State |
 |---|---|
-| A library paid a cancelled transfer under another spelling of its id | [Fixed](bugs/copy-paid-after-withdrawal.md), unless a library has cancelled it |
+| A library paid a cancelled transfer under another spelling of its id | [Fixed](bugs/copy-paid-after-withdrawal.md), also [after a library's cancellation](bugs/library-cancellation-misses-spelling.md) |
 | A delayed batch of the replaced journal took a token over its `daily_amount` | Fixed: the journal revokes it before the first charge |
 | A return that was held for 95 days [returned a credit again](bugs/held-return-outlasts-other-return.md) | Fixed |
 | Another journal ordered a copy that `submit` had answered as withdrawn (seed 3,143) | Fixed independently, by 33f1a37d |
-| A restore under 0.5.0 and an upgrade on the same day renew `daily_amount` | Open. With `MERIDEL_TEST_OLD_PROGRAM`, 7 of 192 seeds exceeded the limit, and the three that were read had this cause. |
+| A restore under 0.5.0 and an upgrade on the same day renew `daily_amount` | [Fixed](bugs/restore-before-upgrade-renews-limit.md) |
 
 Seeds 0 to 1,999 pass on commit d85f20ee, at load averages of 90 to 230. They had 5,099
 withdrawals, 3,446 cancelled and 24,288 settled transfers, 19,285 answers of `withdrawn`, and 20,117 unknown results. The next 800 or so seeds had the two rare finds above,
@@ -59,4 +59,4 @@ so such a run leaves rare faults undetected.
 - The parts of rule 4 that need thousands of records: the cancellation filter under a new key or many members, and a freeze after a reset. The ledger's tests have them.
 - A run from 0.5.0 does not pass yet. Besides the open find, it reports two limits of [the upgrade](../docs/upgrading.md): a copy that was accepted within 1 s of an old withdrawal, and an old leg in a new journal.
 - Python, halts, and two requests of one bank at the same instant. Only delayed and pending payments overlap with later operations.
-- A library's copy under another spelling after a library's cancellation, and a copy in another journal after a withdrawal. The documents state both.
+- A copy in another journal after a withdrawal.

@@ -2,17 +2,21 @@
 
 **Found by** the promise check, seed 104, and repeated by a model tester, also on 0.5.0. A file has the `date` of today and a value date in seven days or more. After its withdrawal, a library's copy with today's `date` settled.
 
-**Cause.** A value date that is over four days later replaces the batch's date, and the cancellation covered six days on either side of that. The journal did not keep the stated date.
+**Cause.** A value date that is over four days later replaces the batch's date, and the cancellation covered six days on either side of that.
 
-**Fix.** A withdrawal covers every date that a copy of its file can have. The payment keeps `other_dates`, and `list_cancelled_copies` gives the records for each entry of a withdrawal, and for their repetition after a new key.
-A payment that 0.5.0 has accepted gets that date when the upgrade reads its request again. One record from the stated date to the value date would refuse equal payments for up to a year.
+**Fix.** A withdrawal's record has no first date: it covers every `date` up to six days after the payment's. No file of that payment can be paid with a later one. So nothing depends on which files a journal has seen.
+A gateway records a withdrawal of 0.5.0 again: as an own cancellation if it has the report, and otherwise like one of 0.4.0. An entry whose range already starts before every open date window needs no repetition.
 
-The first fix kept only the first file's date, and took it from the upgrade only for a payment that resumes. A model tester paid a copy with the date of a retry, and one of a payment that a new time zone had suspended. Each accepted retry and each reading now adds its dates, and overlapping ranges share a record.
+| Option | Result |
+|---|---|
+| Keep the first file's date (2 records) | A model tester paid a copy with the date of a retry, and one of a payment that a new time zone had suspended. |
+| Keep the dates of every retry and reading (at 2109b320) | A model tester paid a copy after a restore had lost a retry. The payments that 0.4.0 had accepted or 0.5.0 had withdrawn had no stored date at all. |
+| Ignore `first_date` in version 5 of the rules | Not built. It needs no repeated entry, but changes the meaning of a range that a library has signed. |
+| One record without a first date | Chosen. It deletes `other_dates`, and takes one of the bank's 2,048 records instead of one for each range. |
 
-A cancellation needs no second record: a transfer waits only from its value date on, when the window of a date that is seven days earlier has ended.
+A cancellation of waiting transfers keeps its six days on either side, since their date window is open.
 
-**Cost.** For each separate range, 20 bytes in the entry and one more of the bank's 2,048 listed cancellations.
+**Cost.** A library cannot pay equal transfers under the withdrawn id before the payment's date: it gets `cancelled`, and needs a new id. The gateway already kept that id for the whole hold.
+A withdrawal that overflows the list extends the filter's range to all earlier dates.
 
-**What remains.** A withdrawal under 0.5.0 has deleted the request, and 0.4.0 stored none, so nothing has the stated date. A file with a new date that follows the withdrawal gets DS02 without a new record. Such a copy can settle until that date's window ends, at most six days after it.
-
-**Tests.** `withdrawal_stops_a_librarys_copy_with_the_stated_date_or_the_value_date` and `payment_of_an_earlier_release_gets_the_dates_of_its_reading`, and `withdrawal_stops_a_librarys_copy_with_the_date_of_a_retry`. Each was seen to fail without the fix.
+**Tests.** `withdrawal_stops_a_librarys_copy_with_the_date_of_a_retry_that_a_restore_has_lost`, `withdrawal_stops_a_librarys_copy_with_the_stated_date_or_the_value_date` and `new_journal_extends_a_cancellation_of_0_5_0_to_the_dates_of_the_hold`. Each was seen to fail without the fix.

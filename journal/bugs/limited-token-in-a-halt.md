@@ -10,6 +10,4 @@
 
 **Cost.** A 202 can end in 422 `limit_exceeded`, for all of the token's provisional payments of that day, also for one that would fit. While the revocation fails, no round signs, and `/healthz` is 503. A resumed payment that settles counts against both tokens.
 
-**Open.** A journal that 0.5.0 has restored on the day of the upgrade has scanned the lost batches without their totals (`known_issue_a_restore_under_0_5_0_renews_daily_amount_after_an_upgrade_on_that_day`). A usage gap in the conversion would count nothing without a second scan of that day. That scan is a sound fix, and was not built: a refusal deletes the mark of a restore, so every converted journal would need it before its first payment, and would count other journals' batches against each token on that day.
-
 **Tests.** `limited_token_is_accepted_in_a_halt_and_paid_after_it`, `payment_from_an_outage_is_refused_if_a_lost_signature_has_used_its_limit` and `withdrawal_refunds_the_token_that_has_resumed_the_payment`. Seen to fail without the fix.

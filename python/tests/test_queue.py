@@ -10,7 +10,7 @@ from test_delivery import get_error_code
 from test_devnet import BANKS, DATE, OPENING_BALANCE, pass_motion, run_command, run_devnet
 
 import meridel
-from meridel import Outcome, Priority, TradeTerms, Transfer, codec, formats, proofs, transport
+from meridel import Outcome, Priority, TradeTerms, Transfer, cancellation, codec, formats, proofs, transport
 
 
 @pytest.fixture(scope="module")
@@ -124,3 +124,22 @@ def test_the_largest_resolution_is_within_the_limits_of_an_answer():
     # The rest is for the other entries of a page, and for its certificate.
     assert len(text.encode()) < transport.MAX_RESPONSE_BYTES - (2 << 20)
     assert not codec._has_more_values(text, transport.MAX_RESPONSE_VALUE_COUNT - 50_000)
+
+
+@pytest.mark.parametrize("is_leg", [False, True])
+def test_a_cancellation_stops_a_copy_under_another_spelling_but_no_correction(directory, is_leg):
+    queue, number = open_queue(directory, 2), 42 + is_leg
+    transfer = Transfer(BANKS[3], "EUR", 900 * OPENING_BALANCE)
+    options = {"trade": TradeTerms("unmatched", "USD", 1)} if is_leg else {"queue": Priority.NORMAL}
+    receipt = submit_transfers(queue, f"'0{number}", [transfer], **options)
+    assert queue.cancel_transfers(receipt).outcomes == (Outcome.CANCELLED,)
+    for batch_id, copy_options in [(f"{number}", {}), (f'="{number}.00"', options)]:
+        with pytest.raises(meridel.BatchCancelledError):
+            submit_transfers(queue, batch_id, [transfer], **copy_options)
+    assert submit_transfers(queue, f"{number}", [replace(transfer, amount=1)]).outcomes == (Outcome.SETTLED,)
+
+
+def test_only_whole_numbers_are_normalized():
+    spellings = ["0", "00,0", "010", "'10.00", '="0010"', "10.000", "10.", "\u0661", '\'="1"', "a1", "1\n"]
+    expected = ["0", "0", "10", "10", "10", *spellings[5:]]
+    assert list(map(cancellation.normalize_batch_id, spellings)) == expected

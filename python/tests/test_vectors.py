@@ -11,7 +11,18 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
-from meridel import InvalidDataError, bls, codec, formats, merkle, primitives, proofs, signatures, validation
+from meridel import (
+    InvalidDataError,
+    bls,
+    cancellation,
+    codec,
+    formats,
+    merkle,
+    primitives,
+    proofs,
+    signatures,
+    validation,
+)
 from meridel.membership import EpochChain
 
 DIRECTORY = Path(__file__).parents[2] / "vectors"
@@ -136,10 +147,9 @@ def test_queue_encoding(case):
             assert codec.decode(annotation, bytes.fromhex(case["binary"])) == queue
             assert formats.compute_queue_hash(queue).hex() == digests["queue_hash"]
         case "SignedBatch":
-            # Only a gateway computes that key.
-            del digests["cancellation_key"]
-            test_valid_encoding({**case, "digests": digests})
             batch = parse_value(formats.SignedBatch, case["json"]).batch
+            assert cancellation.compute_cancellation_key(batch).hex() == digests.pop("cancellation_key")
+            test_valid_encoding({**case, "digests": digests})
             validation.validate_batch(batch)
             assert batch.cancelled_position is None or batch.batch_id == validation.compute_cancellation_id(
                 batch

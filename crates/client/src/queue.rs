@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridel_types::{
-    BankId, Batch, BatchStatus, Date, ErrorCode, Outcome, QueuedTransfer, Receipt, Withdrawal,
+    BankId, Batch, BatchStatus, Cancellation, Date, ErrorCode, Outcome, QueuedTransfer, Receipt, Withdrawal,
 };
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
@@ -80,16 +80,17 @@ impl Client {
     /// still settle.
     pub async fn cancel_queued_transfers(&self, receipt: Receipt) -> Result<BatchStatus, ClientError> {
         let (position, bank) = (receipt.position, self.get_bank());
-        if receipt.entry.as_batch().is_none_or(|batch| batch.debtor != bank) {
+        let Some(batch) = receipt.entry.as_batch().filter(|batch| batch.debtor == bank) else {
             let message = format!("the entry at position {position} is no batch of {bank}");
             return Err(ClientError::Invalid(ErrorCode::NotFound.with(message)));
-        }
+        };
+        let copies = Cancellation::from_waiting_batch(batch);
         let (mut cursor, mut status) = (position + 1, BatchStatus::from(receipt));
         if let Some(read) = self.update_status(&mut status, &mut cursor).await?
             && !status.is_final()
             && read.halt.is_none()
         {
-            let batch = self.build_queue_cancellation(position, read.ledger.time_ms);
+            let batch = self.build_cancellation_with_copies(position, copies, read.ledger.time_ms);
             self.submit_batch(&self.sign_batch(batch)?).await?;
             self.poll_status(&mut status, &mut cursor, self.timeout).await?;
         }
@@ -105,6 +106,18 @@ impl Client {
         let withdrawal =
             Withdrawal { min_ledger_size: position.saturating_add(1), message: Vec::new(), delegation: None };
         Batch { withdrawal: Some(withdrawal), ..batch }.with_cancelled_position(position)
+    }
+
+    /// Like [`Self::build_queue_cancellation`], and also stops the `copies` that a library may sign, as under
+    /// another spelling of the id. They are from [`Cancellation::from_waiting_batch`].
+    pub fn build_cancellation_with_copies(
+        &self,
+        position: u64,
+        copies: Cancellation,
+        ledger_time_ms: u64,
+    ) -> Batch {
+        Batch { cancellation: Some(copies), ..self.build_queue_cancellation(position, ledger_time_ms) }
+            .with_cancelled_position(position)
     }
 
     async fn poll_status(

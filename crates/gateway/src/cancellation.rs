@@ -41,25 +41,15 @@ impl RecordSender for Client {
     }
 }
 
-/// Names the copies of `batch`, and those of a leg also without its terms.
-pub(crate) fn list_cancelled_forms(batch: &Batch) -> Vec<CancelledBatch> {
-    let outright = batch.trade.as_ref().map(|_| Batch { trade: None, ..batch.clone() });
-    outright.iter().chain([batch]).map(CancelledBatch::from_withdrawal).collect()
+/// Names the copies that a library may sign of a withdrawn payment with `key` and `date`. It covers every earlier
+/// date: the file or a retry may have stated any date of the hold, and no journal is sure to have seen them all.
+pub(crate) fn build_cancelled_copies(key: CancellationKey, date: Date) -> CancelledBatch {
+    CancelledBatch { first_date: Date(0), ..CancelledBatch::from_key(key, date) }
 }
 
 impl Payment {
-    /// Names the copies that a library may sign, with the date of the batch or one of `other_dates`. Ranges of
-    /// dates that overlap share a record.
-    pub(crate) fn list_cancelled_copies(&self) -> Vec<CancelledBatch> {
-        let (key, mut records) = (CancellationKey::from_batch(&self.batch), Vec::<CancelledBatch>::new());
-        for &date in self.original.other_dates.union(&[self.batch.date].into()) {
-            let record = CancelledBatch::from_key(key, date);
-            match records.last_mut().filter(|last| last.last_date >= record.first_date) {
-                Some(last) => last.last_date = record.last_date,
-                None => records.push(record),
-            }
-        }
-        records
+    pub(crate) fn to_cancelled_copies(&self) -> CancelledBatch {
+        build_cancelled_copies(CancellationKey::from_batch(&self.batch), self.batch.date)
     }
 }
 
@@ -78,9 +68,9 @@ impl Record {
     }
 
     /// Withdraws the encoded `message`, and revokes every signature.
-    pub fn from_withdrawal(message: Vec<u8>, cancelled_batches: Vec<CancelledBatch>) -> Self {
+    pub fn from_withdrawal(message: Vec<u8>, cancelled_batch: CancelledBatch) -> Self {
         let withdrawal = Withdrawal { min_ledger_size: MAX_LEDGER_SIZE, message, delegation: None };
-        Self { withdrawal, cancelled_batches, expires_at_ms: None }
+        Self { withdrawal, cancelled_batches: vec![cancelled_batch], expires_at_ms: None }
     }
 
     /// The id covers every field but the delegation, so a repetition on the same day gets the first receipt.
@@ -144,7 +134,7 @@ impl Driver {
     ) -> Result<()> {
         for form in payment.find_form_without_terms().iter().chain([&**payment]) {
             let message = encode(&WithdrawnMessage::new(form));
-            let record = Record::from_withdrawal(message, form.list_cancelled_copies());
+            let record = Record::from_withdrawal(message, form.to_cancelled_copies());
             self.publish_record(record, time_ms, sender).await?;
         }
         ensure!(self.journal.confirm_own_withdrawal(Arc::clone(payment)).await?, "the record had no effect");

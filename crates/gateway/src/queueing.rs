@@ -8,7 +8,7 @@ use meridel_types::{BankId, Batch, BatchStatus, Cancellation, Genesis, Hash, Tra
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    cancellation::{RecordSender, list_cancelled_forms},
+    cancellation::RecordSender,
     driver::{Driver, HaltError},
     message::{Message, Priority},
 };
@@ -140,13 +140,10 @@ impl Driver {
     /// Returns the batch that cancels the transfers of `position`, and also their copies that a library may sign.
     async fn prepare_cancellation(&self, position: u64, time_ms: u64) -> Result<Batch> {
         let entry = self.client.get_committed_receipt(position).await?.entry;
-        let batches = list_cancelled_forms(entry.as_batch().context("a waiting transfer has no batch")?);
-        self.journal.record_cancellation_request(position, batches.clone(), time_ms).await?;
-        let batch = Batch {
-            cancellation: Some(Cancellation { batches }),
-            ..self.client.build_queue_cancellation(position, time_ms)
-        };
-        Ok(batch.with_cancelled_position(position))
+        let copies =
+            Cancellation::from_waiting_batch(entry.as_batch().context("a waiting transfer has no batch")?);
+        self.journal.record_cancellation_request(position, copies.batches.clone(), time_ms).await?;
+        Ok(self.client.build_cancellation_with_copies(position, copies, time_ms))
     }
 
     async fn fetch_status(&self, position: u64) -> Result<BatchStatus> {

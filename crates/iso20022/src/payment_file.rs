@@ -1,9 +1,6 @@
 //! The one path from the bytes of a payment file to a batch.
 
-use std::{
-    collections::{BTreeSet, HashSet},
-    fmt,
-};
+use std::{collections::HashSet, fmt};
 
 use meridel_types::{
     BankId, Batch, Currency, Date, Hash, MAX_BATCH_ID_CHARACTERS, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT,
@@ -61,9 +58,6 @@ pub struct OriginalMessage {
     /// Whether the message has no id of its own, so that `message_id` comes from its transactions.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_generated_id: bool,
-    /// The dates of its file and of its retries, apart from that of the batch. A library's copy may have any of them.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub other_dates: BTreeSet<Date>,
     /// Such as `pacs.009.001.08`.
     pub message_name: String,
     pub transactions: Vec<OriginalTransaction>,
@@ -274,7 +268,6 @@ impl OriginalMessage {
             message_id: batch_id.into(),
             placeholder_id: None,
             has_generated_id: false,
-            other_dates: BTreeSet::new(),
             message_name: NOT_PROVIDED.into(),
             transactions: transactions.collect(),
         }

@@ -120,6 +120,12 @@ impl CancelledBatch {
 }
 
 impl Cancellation {
+    /// Names the copies of `batch`, whose transfers wait, and those of a leg also without its terms.
+    pub fn from_waiting_batch(batch: &Batch) -> Self {
+        let outright = batch.trade.as_ref().map(|_| Batch { trade: None, ..batch.clone() });
+        Self { batches: outright.iter().chain([batch]).map(CancelledBatch::from_withdrawal).collect() }
+    }
+
     /// Checks the limits. `date` is that of the batch that holds the cancellation.
     pub(crate) fn validate(&self, date: Date) -> Result<(), Error> {
         let count = self.batches.len();

@@ -21,15 +21,19 @@ def compute_window_ms(date: datetime.date) -> range:
     return range(start_ms - _DAY_MS, start_ms + 6 * _DAY_MS)
 
 
+def remove_derived_uetr(transfer: Transfer) -> Transfer:
+    # `UUID.version` is None outside the RFC variant, which the node does not check.
+    is_derived = transfer.uetr is not None and transfer.uetr.bytes[6] >> 4 == _DERIVED_UETR_VERSION
+    return replace(transfer, uetr=None) if is_derived else transfer
+
+
 def is_copy_with_derived_uetrs(entry: Entry, batch: Batch) -> bool:
     """Returns True if `entry` took the id of `batch`, and its content differs at most by derived UETRs."""
     if not isinstance(entry.body, BatchEntry) or isinstance(entry.body.result, Conflict):
         return False
 
     def is_copy(ordered: Transfer, transfer: Transfer) -> bool:
-        # `UUID.version` is None outside the RFC variant, which the node does not check.
-        is_derived = ordered.uetr is not None and ordered.uetr.bytes[6] >> 4 == _DERIVED_UETR_VERSION
-        return transfer in (ordered, replace(ordered, uetr=None) if is_derived else ordered)
+        return transfer in (ordered, remove_derived_uetr(ordered))
 
     first = entry.body.batch.batch
     shapes = {

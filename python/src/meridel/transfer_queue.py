@@ -107,5 +107,7 @@ class TransferQueue:
         if status.is_final or read is None or read.state.halt:
             return status
         time_ms = read.certificate.header.ledger.time_ms
-        self.client.submit_batch(self.client.sign_queue_cancellation(receipt.position, time_ms))
+        self.client.submit_batch(
+            self.client.sign_queue_cancellation(receipt.position, time_ms, receipt.batch)
+        )
         return tracker.poll_status(self.client.timeout)

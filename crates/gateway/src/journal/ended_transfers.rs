@@ -32,7 +32,7 @@ use super::{
 };
 use crate::{
     classification::{Known, KnownTransfer, Repetition, Status, find_repetition},
-    identity::{Identity, TransferKey, compute_signed_hash},
+    identity::{BatchContent, Identity, TransferKey, compute_signed_hash},
     ledger_time::check_ledger_time,
     message::Payment,
 };
@@ -230,14 +230,48 @@ pub(super) fn record_withdrawn_transfers(
         is_requested: pending.as_ref().is_some_and(|pending| pending.has_withdrawal_request()),
         is_converted: pending.is_none(),
     };
+    let keys = Vec::from_iter(payment.compute_identity().transfers.into_iter().map(|(key, _)| key));
+    store_withdrawn_keys(records, &ending, &payment.batch.batch_id, &keys, (sequence, payment))
+}
+
+/// Records that an earlier release has withdrawn the message `batch_id` by `time_ms`, and before it accepted the
+/// payment `end_sequence`. `keys` are those of its transfers that `copy` repeats, which has its sequence number.
+pub(super) fn record_unreported_ending(
+    records: Records,
+    (batch_id, content): (&str, &BatchContent),
+    copy: (u64, &Payment),
+    keys: &[TransferKey],
+    end_sequence: u64,
+    time_ms: u64,
+) -> Result<()> {
+    let ending = Ending {
+        position: 0,
+        time_ms,
+        earliest_ms: content.earliest_ms,
+        sequences: 0..end_sequence,
+        is_requested: false,
+        is_converted: true,
+    };
+    store_withdrawn_keys(records, &ending, batch_id, keys, copy)
+}
+
+/// The records last as long as the claim of `payment`.
+fn store_withdrawn_keys(
+    records: Records,
+    ending: &Ending,
+    batch_id: &str,
+    keys: &[TransferKey],
+    (sequence, payment): (u64, &Payment),
+) -> Result<()> {
     let mut prepared = PreparedRecords::default();
-    for (index, (key, _)) in (0u32..).zip(&payment.compute_identity().transfers) {
+    for (index, key) in (0u32..).zip(keys) {
         for identifier in key.list_identifiers() {
             let record_key = Table::WithdrawnKeys.build_key(&[&encode(&identifier), &index.to_be_bytes()]);
-            prepared.add_record(&record_key, &(&ending, &payment.batch.batch_id, key));
+            prepared.add_record(&record_key, &(ending, batch_id, key));
         }
     }
-    put_until(records, Table::DelayedDeletions, get_deletion_ms(payment), &prepared, &sequence.to_be_bytes())
+    let suffix = [&sequence.to_be_bytes(), batch_id.as_bytes()].concat();
+    put_until(records, Table::DelayedDeletions, get_deletion_ms(payment), &prepared, &suffix)
 }
 
 fn is_ended_copy(records: Records, sequence: u64, payment: &Payment) -> Result<bool> {

@@ -11,13 +11,14 @@ use super::{
     Journal,
     claims::has_claim,
     keys::{Table, get_final_number},
+    payments::find_payment,
     records::Records,
     retention::{PRUNED_PER_OPERATION, RETENTION_MS, schedule_deletion},
-    token_usage::{add_foreign_usage, find_foreign_usage_start},
+    token_usage::{add_foreign_totals, add_foreign_usage, find_foreign_usage_start},
 };
 use crate::{
     identity::compute_signed_hash,
-    message::{Totals, sum_amounts},
+    message::{Origin, Totals, sum_amounts},
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -32,6 +33,11 @@ struct ForeignDebits {
 
 fn find_debits(records: Records) -> Result<Option<ForeignDebits>> {
     records.find_value(&Table::ForeignDebits.build_key(&[]))
+}
+
+/// Returns the position after the last foreign debit, or that from which on the journal counts them.
+pub(super) fn find_foreign_end(records: Records) -> Result<Option<u64>> {
+    Ok(find_debits(records)?.map(|debits| debits.next_position))
 }
 
 fn read_count(records: Records) -> Result<u64> {
@@ -71,6 +77,20 @@ pub(super) fn list_debits(entries: &[(u64, Entry)]) -> Vec<Debit> {
         })
     };
     entries.iter().filter_map(convert).collect()
+}
+
+/// Adds the totals of `debit`, which an earlier release has indexed, if another journal has signed it. A retry that
+/// followed its entry has claimed it without a charge.
+pub(super) fn add_lost_usage(records: Records, debit: &Debit) -> Result<()> {
+    let Debit { time_ms, batch_id, signed_hash, totals: Some(totals), .. } = debit else { return Ok(()) };
+    let is_free_retry = |origin: &Origin| origin.accepted_at_ms > *time_ms && !origin.is_charged;
+    if !has_claim(records, batch_id, *signed_hash)?
+        || find_payment(records, batch_id)?
+            .is_some_and(|stored| stored.payment.origin.as_ref().is_some_and(is_free_retry))
+    {
+        add_foreign_totals(records, Date::from_unix_ms(*time_ms), totals.clone())?;
+    }
+    Ok(())
 }
 
 fn log_debit(position: u64, batch_id: &str) {

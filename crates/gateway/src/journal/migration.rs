@@ -2,7 +2,8 @@
 //! no claims. The index of the history is read again, since neither held the content of each transfer.
 //! Version 3 kept a withdrawal only as a result, and the usage of a token only for one day.
 //! Version 4 stored no requests, so nothing shows that its pending payments were read correctly.
-//! Version 5 applied a withdrawal neither to the copies of its payment, nor to a leg without its terms.
+//! Version 5 applied a withdrawal neither to the copies of its payment, nor to a leg without its terms,
+//! and did not count the batches of a replaced journal against a token.
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
@@ -12,19 +13,25 @@ use rusqlite::Row;
 
 use super::{
     claims::{Claim, get_deletion_ms, insert_claim, prepare_claim},
+    converted_usage::mark_unscanned_usage,
     ended_transfers::{CONVERSION_MARGIN_MS, advance_ending_sequence, record_withdrawn_transfers},
     index::record_transaction_ids,
     keys::{Table, get_final_number},
     lost_signatures::mark_lost_signatures,
     own_withdrawals::record_own_withdrawal,
     payments::{
-        StoredPayment, insert_payment, list_payments, load_payment, read_result_time_ms, record_result,
+        StoredPayment, insert_payment, list_payments, load_payment, read_payment, read_result_time_ms,
+        record_result,
     },
     pending::{Decision, Event, Expiry, apply_event, apply_to_all, is_pending},
     records::Records,
     signatures::{SignedCopies, record_signature},
     token_usage::store_usage,
-    withdrawals::{list_all_withdrawn_ids, mark_uncancelled_withdrawals, record_unpublished_withdrawal},
+    unreported_withdrawals::stop_copies,
+    withdrawals::{
+        list_all_withdrawn_ids, mark_uncancelled_withdrawals, mark_unreported_withdrawals,
+        record_unpublished_withdrawal,
+    },
 };
 use crate::{
     classification::Duplicate,
@@ -46,16 +53,32 @@ enum OldResult {
 
 /// Runs after [`migrate_version_4`], in its transaction.
 pub(super) fn migrate_version_5(records: Records) -> Result<()> {
+    advance_ending_sequence(records)?;
+    let (mut reported, mut unreported) = (Vec::new(), Vec::new());
     for batch_id in list_all_withdrawn_ids(records)? {
-        for stored in list_payments(records, &batch_id)?.iter().filter(|stored| stored.is_withdrawn()) {
-            let time_ms = read_result_time_ms(records, &stored.payment.batch.batch_id)?
-                .saturating_sub(CONVERSION_MARGIN_MS);
-            // The position is unknown, and no later check precedes it.
-            record_withdrawn_transfers(records, stored.sequence, &stored.payment, 0, time_ms)?;
-            record_own_withdrawal(records, &stored.payment)?;
+        let mut withdrawn = list_payments(records, &batch_id)?;
+        withdrawn.retain(StoredPayment::is_withdrawn);
+        unreported.extend(mark_unreported_withdrawals(records, &batch_id, &withdrawn)?);
+        for stored in withdrawn.iter().filter(|stored| stored.payment.batch.batch_id == batch_id) {
+            reported.push((read_result_time_ms(records, &batch_id)?, stored.sequence, batch_id.clone()));
         }
     }
-    advance_ending_sequence(records).map(drop)
+    // The withdrawal of a copy ends nothing more, which only the earlier ending of its original shows.
+    reported.sort_unstable();
+    stop_copies(records, &unreported, reported.iter().map(|(.., batch_id)| batch_id.clone()))?;
+    for (time_ms, sequence, batch_id) in reported {
+        let payment = read_payment(records, &batch_id)?.payment;
+        // The position is unknown, and no later check precedes it.
+        record_withdrawn_transfers(
+            records,
+            sequence,
+            &payment,
+            0,
+            time_ms.saturating_sub(CONVERSION_MARGIN_MS),
+        )?;
+        record_own_withdrawal(records, &payment)?;
+    }
+    mark_unscanned_usage(records)
 }
 
 /// Runs after the conversion of any earlier version, in its transaction.
@@ -293,5 +316,33 @@ mod tests {
             migrate_version_5(records).unwrap();
             assert_eq!(list_stopped(), [true, true, false]);
         });
+    }
+
+    #[test]
+    fn withdrawal_of_a_copy_under_version_5_ends_no_correction_whatever_the_ids() {
+        // With its own id, the correction replaces the report of the original.
+        for ids in [["a", "b", "c"], ["b", "a", "c"], ["b", "a", "b"]] {
+            run_with_records(|records| {
+                let [original, copy, correction] =
+                    [(0, 10), (1, 20), (2, 9000)].map(|(index, time_ms)| build_leg(ids[index], time_ms));
+                let refusal = serde_json::to_vec(&Refusal::from_withdrawal()).unwrap();
+                for (payment, time_ms) in [(&original, 5000u64), (&copy, 15_000)] {
+                    let sequence =
+                        insert_payment(records, payment, &payment.compute_identity(), None).unwrap();
+                    record_unpublished_withdrawal(records, payment).unwrap();
+                    remove_pending(records, sequence).unwrap();
+                    let batch_id = &payment.batch.batch_id;
+                    if *batch_id != correction.batch.batch_id {
+                        let key = Table::Results.build_id_key(batch_id, batch_id.as_bytes());
+                        records.put_value(&key, &(time_ms, 1u8, &refusal)).unwrap();
+                    }
+                }
+                let identity = correction.compute_identity();
+                let sequence = insert_payment(records, &correction, &identity, None).unwrap();
+                migrate_version_5(records).unwrap();
+                let repetition = find_ended_repetition(records, &correction, &identity, Some(sequence));
+                assert!(repetition.unwrap().is_none(), "{ids:?}");
+            });
+        }
     }
 }

@@ -94,7 +94,7 @@ pub(super) fn insert_own_cancellations(records: Records, batches: &[CancelledBat
 pub(super) fn record_own_withdrawal(records: Records, payment: &Payment) -> Result<()> {
     let outright = payment.find_form_without_terms();
     for form in outright.iter().chain([payment]) {
-        insert_own_cancellations(records, &form.list_cancelled_copies())?;
+        insert_own_cancellations(records, &[form.to_cancelled_copies()])?;
     }
     // Version 0.5.0 withdrew a leg only with its terms.
     match outright {

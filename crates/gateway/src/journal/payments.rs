@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_iso20022::{OriginalMessage, Reason, SettlementWindow};
-use meridel_types::{Batch, BatchStatus, DAY_MS, DUPLICATE_WINDOW_MS, Date, Error, Receipt, Resolved};
+use meridel_types::{Batch, BatchStatus, DAY_MS, Error, Receipt, Resolved};
 use serde::Deserialize;
 
 use super::{
@@ -194,24 +194,6 @@ fn build_key(table: Table, batch_id: &str) -> Vec<u8> {
 fn store_payment(records: Records, sequence: u64, payment: &Payment) -> Result<()> {
     records
         .put_value(&build_key(Table::Payments, &payment.batch.batch_id), &(sequence, encode_payment(payment)))
-}
-
-/// Adds the dates of `copy`, which is another reading or a retry, to the pending payment `batch_id`.
-pub(super) fn record_other_dates(records: Records, batch_id: &str, copy: &Payment) -> Result<()> {
-    let StoredPayment { sequence, mut payment, .. } = read_payment(records, batch_id)?;
-    // No earlier date window can be open during its hold, and the bound keeps all records within one entry.
-    let own_date = payment.batch.date;
-    let is_new = |date: &Date| {
-        (1..=MAX_HOLD_DAYS + DUPLICATE_WINDOW_MS / DAY_MS).contains(&date.0.abs_diff(own_date.0).into())
-            && !payment.original.other_dates.contains(date)
-    };
-    let dates =
-        Vec::from_iter(copy.original.other_dates.iter().copied().chain([copy.batch.date]).filter(is_new));
-    if dates.is_empty() {
-        return Ok(());
-    }
-    Arc::make_mut(&mut payment).original.other_dates.extend(dates);
-    store_payment(records, sequence, &payment)
 }
 
 /// Records the charge for `retry`, which has resumed `stored`, so that a rejection refunds it too.

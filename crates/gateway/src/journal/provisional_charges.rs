@@ -5,10 +5,11 @@ use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{Date, Error};
+use meridel_types::{Date, Error, LedgerCommitment};
 
 use super::{
     Journal,
+    converted_usage::{UnscannedUsage, find_unscanned_usage},
     known::KnownReader,
     lost_signatures::find_mark,
     payments::read_payment,
@@ -37,22 +38,34 @@ pub(super) enum ChargeState {
     Ordered,
 }
 
+/// Why a provisional charge cannot be checked yet.
+enum MissingUsage {
+    LostSignatures,
+    Unscanned(UnscannedUsage),
+}
+
 impl Journal {
-    /// Confirms or fails every provisional charge. The history must be indexed up to a fresh read. Returns false if
-    /// that first needs a revocation of the lost signatures.
-    pub(crate) async fn confirm_charges(&self) -> Result<bool, Error> {
+    /// Confirms or fails every provisional charge. The history must be indexed up to `ledger`, a fresh read. Returns
+    /// false if that first needs a revocation of the lost signatures.
+    pub(crate) async fn confirm_charges(&self, ledger: LedgerCommitment) -> Result<bool> {
         if !self.may_have_provisional_charge.load(Ordering::SeqCst) {
             return Ok(true);
         }
-        // An admission sets the flag on the same thread, so none is missed.
-        let flag = self.may_have_provisional_charge.clone();
-        let confirm = move |records: Records| {
-            let is_complete = confirm_charges(records)?;
-            flag.store(!is_complete, Ordering::SeqCst);
-            Ok(is_complete)
-        };
-        let result = self.database.run_operation(confirm).await;
-        result.inspect_err(|_| self.may_have_provisional_charge.store(true, Ordering::SeqCst))
+        loop {
+            // An admission sets the flag on the same thread, so none is missed.
+            let flag = self.may_have_provisional_charge.clone();
+            let confirm = move |records: Records| {
+                let missing = confirm_charges(records)?;
+                flag.store(missing.is_some(), Ordering::SeqCst);
+                Ok(missing)
+            };
+            let result = self.database.run_operation(confirm).await;
+            match result.inspect_err(|_| self.may_have_provisional_charge.store(true, Ordering::SeqCst))? {
+                None => return Ok(true),
+                Some(MissingUsage::LostSignatures) => return Ok(false),
+                Some(MissingUsage::Unscanned(unscanned)) => self.scan_usage(unscanned, ledger).await?,
+            }
+        }
     }
 
     /// Whether the payment has [`ChargeState::Ordered`].
@@ -82,11 +95,14 @@ pub(super) fn add_provisional_charge(
     apply_event(records, sequence, Event::SetChargeState(Some(ChargeState::Provisional(charges))))
 }
 
-fn confirm_charges(records: Records) -> Result<bool> {
+fn confirm_charges(records: Records) -> Result<Option<MissingUsage>> {
     for (sequence, pending) in list_pending(records)? {
         let Some(ChargeState::Provisional(charges)) = pending.get_charge_state() else { continue };
         if find_mark(records)?.is_some() {
-            return Ok(false);
+            return Ok(Some(MissingUsage::LostSignatures));
+        }
+        if let Some(unscanned) = find_unscanned_usage(records)? {
+            return Ok(Some(MissingUsage::Unscanned(unscanned)));
         }
         let payment = read_payment(records, &pending.batch_id)?.payment;
         let state = match KnownReader::new(records, None).find_ordered_copy(&payment.compute_identity())? {
@@ -95,7 +111,7 @@ fn confirm_charges(records: Records) -> Result<bool> {
         };
         apply_event(records, sequence, Event::SetChargeState(state))?;
     }
-    Ok(true)
+    Ok(None)
 }
 
 /// The usage includes every provisional charge, since a later one may be for a copy that has settled.

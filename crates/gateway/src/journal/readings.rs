@@ -14,7 +14,7 @@ use meridel_types::Error;
 use super::{
     Journal,
     keys::Table,
-    payments::{read_payment, record_other_dates},
+    payments::read_payment,
     pending::{Event, Pending, apply_event, apply_to_all, find_pending, is_pending_and, list_pending},
     records::Records,
 };
@@ -89,8 +89,6 @@ pub(super) fn verify_reading(
     if stored.compute_content().transfers_hash != reading.compute_content().transfers_hash {
         return Ok(false);
     }
-    // Releases up to 0.5.0 stored none. A payment that stays suspended needs them too, for its withdrawal.
-    record_other_dates(records, &pending.batch_id, reading)?;
     let deadline_ms = (get_limits_ms(&stored) != (earliest_ms, latest_ms)).then_some(latest_ms);
     // Version 0.1.0 ignored all times. Once the earliest one has passed, an expiry enforces the rest.
     if deadline_ms.is_some()
@@ -140,22 +138,6 @@ mod tests {
                 assert_eq!(is_pending_and(records, sequence, Pending::is_suspended).unwrap(), !expected);
             }
         });
-    }
-
-    #[test]
-    fn payment_of_an_earlier_release_gets_the_dates_of_its_reading() {
-        for (zone, is_resumed) in [("UTC", true), ("Asia/Tokyo", false)] {
-            run_with_records(|records| {
-                let payment = build_payment(5, "UTC");
-                let sequence = insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
-                apply_to_all(records, &Event::Upgrade).unwrap();
-                let mut reading = build_payment(5, zone);
-                reading.original.other_dates.insert(meridel_types::Date(payment.batch.date.0 - 30));
-                assert_eq!(verify_reading(records, sequence, &reading, None).unwrap(), is_resumed);
-                let records = read_payment(records, "rent").unwrap().payment.list_cancelled_copies();
-                assert_eq!((records.len(), records), (2, reading.list_cancelled_copies()));
-            });
-        }
     }
 
     #[test]

@@ -553,3 +553,18 @@ fn library_follows_and_cancels_its_waiting_transfers() {
     assert_eq!([cancel_transfers(), read_outcomes(TIMEOUT)], [expected; 2]);
     assert_eq!(cluster.get_ledger_size(), ledger_size);
 }
+
+#[apply(register_test!)]
+fn cancellation_by_a_library_stops_another_spelling_but_no_correction() {
+    let cluster = start_unfunded();
+    let build_batch = |batch_id, amount| Batch {
+        queue: Some(Priority::Normal),
+        ..cluster.build_batch(batch_id, &[(0, amount)])
+    };
+    let (receipt, client) = (cluster.submit_batch(build_batch("042", 10)), cluster.open_client(0));
+    tokio::runtime::Runtime::new().unwrap().block_on(client.cancel_queued_transfers(receipt)).unwrap();
+    assert_eq!(
+        [10, 11].map(|amount| cluster.find_refusal_code(build_batch("42", amount))),
+        [Some(meridel_types::ErrorCode::Cancelled), None]
+    );
+}

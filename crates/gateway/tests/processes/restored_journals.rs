@@ -19,11 +19,11 @@ use crate::{
 
 const OTHER_TOKEN: &str = "0123456789abcdef0123456789abcdef-other";
 
-fn back_up_journal(gateway: &Gateway) {
+pub fn back_up_journal(gateway: &Gateway) {
     create_backup(&gateway.get_config_path(), &gateway.get_config_path().with_extension("backup")).unwrap();
 }
 
-fn restore_journal(cluster: &Cluster, gateway: Gateway) {
+pub fn restore_journal(cluster: &Cluster, gateway: Gateway) {
     let (backup, path) = (gateway.get_config_path().with_extension("backup"), cluster.get_journal_path(0));
     drop(gateway);
     cluster.delete_journal();
@@ -61,6 +61,38 @@ fn daily_amount_outlasts_a_restore_and_a_lost_journal() {
     assert_eq!(post(&cluster.try_start_gateway(0, &config).unwrap(), "next", 1), 403);
     cluster.advance_clock(DAY_S);
     assert_eq!(post(&cluster.try_start_gateway(0, &config).unwrap(), "next", 1000), 200);
+}
+
+/// Without a usage gap, a journal keeps no totals of other journals' batches, like any journal of 0.5.0.
+#[apply(register_test!)]
+fn daily_amount_outlasts_a_restore_under_0_5_0_and_an_upgrade_on_that_day() {
+    let mut cluster = Cluster::start_at_noon();
+    let config = format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000");
+    let pay = |gateway: &Caller, batch_id, amount| {
+        wait_until(|| gateway.get_path("/healthz").status == 200);
+        gateway.post_json("wait_ms=300000", &build_json(batch_id, &[(0, amount)])).status
+    };
+    let submit_lost_batch = |cluster: &Cluster, batch_id, amount| {
+        let history_check =
+            Some(HistoryCheck { ledger_size: cluster.get_ledger_size(), date: get_later_date(1) });
+        cluster.submit_batch(Batch { history_check, ..cluster.build_batch(batch_id, &[(0, amount)]) });
+    };
+    assert_eq!(pay(&cluster.try_start_gateway(0, &config).unwrap(), "yesterday", 1), 200);
+    cluster.advance_clock(DAY_S);
+    assert_eq!(pay(&cluster.try_start_gateway(0, &config).unwrap(), "own", 100), 200);
+    submit_lost_batch(&cluster, "lost", 200);
+    submit_lost_batch(&cluster, "repeated", 300);
+    cluster.submit_batch(cluster.build_batch("library", &[(0, 5000)]));
+    cluster.advance_clock(60);
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!(pay(&gateway, "repeated", 300), 200);
+    drop(gateway);
+
+    let connection = rusqlite::Connection::open(cluster.get_journal_path(0)).unwrap();
+    connection.pragma_update(None, "user_version", 5).unwrap();
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    let payments = [("first", 401), ("second", 401), ("third", 400)];
+    assert_eq!(payments.map(|(batch_id, amount)| pay(&gateway, batch_id, amount)), [422, 403, 200]);
 }
 
 #[apply(register_test!)]

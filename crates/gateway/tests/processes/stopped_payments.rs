@@ -470,6 +470,25 @@ fn withdrawal_ends_the_earlier_copies_in_another_journal() {
 }
 
 #[apply(register_test!)]
+fn another_journal_ends_its_held_copy_before_that_is_due() {
+    let cluster = Cluster::start_at_noon();
+    let (first, second) = (cluster.start_gateway(0), start_second_site(&cluster, None));
+    post_pending(&first, "atomic=false", &build_dated("original", 1, 10, 3));
+    for (batch_id, uetr_number) in [("copy", 1), ("unrelated", 2)] {
+        post_pending(&second, "atomic=false", &build_dated(batch_id, uetr_number, 10, 3));
+        wait_until(|| second.get_path(&format!("/v1/payments/{batch_id}")).text.contains("IntrBkSttlmDt"));
+    }
+    assert_eq!(first.confirm_withdrawal("original"), 200);
+    post_pending(&second, "atomic=false", &build_pacs("pacs.009", "correction", &[(1, 10)]));
+    for batch_id in ["copy", "correction"] {
+        wait_until(|| second.get_path(&format!("/v1/payments/{batch_id}")).status != 202);
+    }
+    // A withdrawn transfer becomes AM05 once another message has paid it.
+    assert_eq!(["copy", "correction"].map(|batch_id| wait_for_codes(&second, batch_id).1), ["AM05", "ACSC"]);
+    assert_eq!(second.get_path("/v1/payments/unrelated").status, 202);
+}
+
+#[apply(register_test!)]
 fn refused_message_that_is_sent_again_is_no_copy_of_a_later_one() {
     let mut cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
@@ -523,6 +542,26 @@ fn cancellation_by_a_library_revokes_a_signed_copy() {
     cancel_with_library(&cluster, queue_with_library(&cluster, "original", 1, 100));
     fund_bank(&cluster, 100);
     assert_stale(&cluster, &delayed);
+}
+
+#[apply(register_test!)]
+fn librarys_payment_beside_a_cancelled_spelling_answers_only_for_its_own_content() {
+    let cluster = start_unfunded();
+    fund_bank(&cluster, 100);
+    let gateway = cluster.start_gateway(0);
+    queue_with_library(&cluster, "0042", 1, 5000);
+    assert_eq!(gateway.confirm_withdrawal("42"), 200);
+    let receipt = cluster.submit_batch(cluster.build_batch("42.0", &[(2, 100)]));
+    assert_eq!(gateway.confirm_withdrawal("42"), 404);
+    for batch_id in ["0042", "42.0", "42"] {
+        let report = gateway.post_json("", &build_json(batch_id, &[(2, 100)])).to_json();
+        assert_eq!((&report["status"], &report["position"]), (&"settled".into(), &receipt.position.into()));
+    }
+    for batch_id in ["0042", "42.0", "42"] {
+        let mut message = build_json(batch_id, &[(2, 100)]);
+        message["atomic"] = true.into();
+        assert_eq!(gateway.post_json("", &message).to_error(), (409, "duplicate_message".into()));
+    }
 }
 
 #[apply(register_test!)]

@@ -1,9 +1,13 @@
 //! A withdrawn payment stays withdrawn, and a withdrawal is confirmed only if the payment cannot settle.
 
 use meridel_gateway::journal::Journal;
-use meridel_types::{Batch, Date, ErrorCode};
+use meridel_types::{Batch, Cancellation, CancelledBatch, Date, ErrorCode};
 
-use crate::{fixture::*, held_payments::wait_for_codes};
+use crate::{
+    fixture::*,
+    held_payments::wait_for_codes,
+    restored_journals::{back_up_journal, restore_journal},
+};
 
 #[apply(register_test!)]
 fn withdrawal_outlasts_corrections_under_its_id() {
@@ -92,7 +96,8 @@ fn withdrawal_stops_a_librarys_copy_with_the_stated_date_or_the_value_date() {
         [Some(ErrorCode::Cancelled); 3]
     );
     cluster.advance_clock(15 * DAY_S);
-    assert_eq!(submit_copy(&cluster, 30, 15), None, "an equal payment between the two dates is another one");
+    assert_eq!(submit_copy(&cluster, 30, 15), Some(ErrorCode::Cancelled));
+    assert_eq!(submit_copy(&cluster, 7, 15), None, "an equal payment of a later week is another one");
     cluster.advance_clock(15 * DAY_S);
     assert_eq!(submit_copy(&cluster, 30, 30), Some(ErrorCode::Cancelled));
 }
@@ -108,6 +113,49 @@ fn withdrawal_stops_a_librarys_copy_with_the_date_of_a_retry() {
     let mut copy = cluster.build_batch("rent", &[(1, 1000)]);
     copy.transfers[0].reference = Some("E&1".into());
     assert_eq!(cluster.find_refusal_code(copy), Some(ErrorCode::Cancelled));
+}
+
+#[apply(register_test!)]
+fn withdrawal_stops_a_librarys_copy_with_the_date_of_a_retry_that_a_restore_has_lost() {
+    let cluster = Cluster::start_at_noon();
+    let (gateway, retry) = (cluster.start_gateway(0), build_dated("rent", 1, 10, 30));
+    assert_eq!(gateway.post_xml("", &change_creation_date(&retry, 15)).status, 202);
+    back_up_journal(&gateway);
+    assert_eq!(gateway.post_xml("", &retry).status, 202);
+    restore_journal(&cluster, gateway);
+    assert_eq!(cluster.start_gateway(0).confirm_withdrawal("rent"), 200);
+    let mut copy = cluster.build_batch("rent", &[(1, 1000)]);
+    copy.transfers[0].reference = Some("E&1".into());
+    assert_eq!(cluster.find_refusal_code(copy), Some(ErrorCode::Cancelled));
+}
+
+#[apply(register_test!)]
+fn new_journal_extends_a_cancellation_of_0_5_0_to_the_dates_of_the_hold() {
+    let cluster = Cluster::start_at_noon();
+    cluster.devnet.stop_all().unwrap();
+    cluster.copy_node_data("", "before");
+    cluster.start_nodes();
+    let withdrawn = withdraw_dated_payment(&cluster, 30);
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let entry = runtime.block_on(client.get_committed_receipt(0)).unwrap().entry;
+    cluster.devnet.stop_all().unwrap();
+    cluster.copy_node_data("before", "");
+    cluster.delete_journal();
+    cluster.start_nodes();
+    let Batch { chain_id, debtor, date, expires_at_ms, withdrawal, .. } =
+        Batch::clone(entry.as_batch().unwrap());
+    let cancellation = Cancellation { batches: vec![CancelledBatch::from_withdrawal(&withdrawn)] };
+    cluster.submit_batch(Batch::build_cancellation(
+        chain_id,
+        debtor,
+        date,
+        expires_at_ms,
+        cancellation,
+        withdrawal,
+    ));
+    let _gateway = cluster.start_gateway(0);
+    wait_until(|| cluster.get_ledger_size() == 2);
+    assert_eq!(cluster.find_refusal_code(cluster.build_batch("42", &[(0, 100)])), Some(ErrorCode::Cancelled));
 }
 
 #[apply(register_test!)]

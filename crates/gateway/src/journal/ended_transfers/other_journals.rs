@@ -15,8 +15,10 @@ use crate::{
         Journal, StoredPayment, WithdrawnMessage,
         keys::Table,
         known::KnownReader,
+        payments::read_payment,
+        pending::{Decision, Event, Stage, apply_event, list_pending_range},
         records::{PreparedRecords, Records},
-        retention::{RETENTION_MS, put_until},
+        retention::{PRUNED_PER_OPERATION, RETENTION_MS, put_until},
     },
     message::Payment,
 };
@@ -97,6 +99,7 @@ impl PublishedTransfers {
         {
             prepared.add_record(&Table::WithdrawnDigests.build_key(&[&digest]), &(&ending, batch_id));
         }
+        records.put_value(&Table::UnreviewedEndings.build_key(&[]), &())?;
         let deletion_ms = entry.time_ms.max(content.earliest_ms).saturating_add(RETENTION_MS);
         put_until(records, Table::DelayedDeletions, deletion_ms, &prepared, &position.to_be_bytes())
     }
@@ -108,6 +111,52 @@ impl Journal {
         let (sequence, payment) = (stored.sequence, stored.payment.clone());
         self.database.run_operation(move |records| encode_withdrawal(records, sequence, &payment)).await
     }
+
+    /// Decides the withdrawal of each pending copy that another journal has ended since the last call, which would
+    /// otherwise stay held until it is due. `on_decision` gets their sequence numbers, in the order of the commits.
+    /// After an interruption, the next start checks every payment.
+    pub(crate) async fn withdraw_copies_of_other_journals(
+        &self,
+        on_decision: impl Fn(Vec<u64>) + Clone + Send + 'static,
+    ) -> Result<(), Error> {
+        let take_mark = |records: Records| {
+            let key = Table::UnreviewedEndings.build_key(&[]);
+            records.find_value::<()>(&key)?.map(|()| records.remove_key(&key).map(|()| 0)).transpose()
+        };
+        let mut next_sequence = self.database.run_operation(take_mark).await?;
+        while let Some(start) = next_sequence {
+            let on_decision = on_decision.clone();
+            let callback = move |(sequences, next_sequence)| {
+                on_decision(sequences);
+                next_sequence
+            };
+            next_sequence = self
+                .database
+                .run_with_callback(move |records| review_payments(records, start), callback)
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+/// Withdraws the ended copies among some pending payments from the sequence number `start` on. Returns their sequence
+/// numbers, and the next `start` unless it has reached the payments that follow every ending.
+fn review_payments(records: Records, mut start: u64) -> Result<(Vec<u64>, Option<u64>)> {
+    let end = records.find_value(&Table::EndingSequence.build_key(&[]))?.unwrap_or(0);
+    let (mut sequences, mut transfer_count) = (Vec::new(), 0);
+    while transfer_count < PRUNED_PER_OPERATION {
+        let start_key = Table::Pending.build_number_key(start, &[]);
+        let Some((sequence, pending)) = list_pending_range(records, &start_key, end, 1)?.pop() else {
+            return Ok((sequences, None));
+        };
+        let payment = read_payment(records, &pending.batch_id)?.payment;
+        if !matches!(pending.get_stage(), Stage::Decided(_)) && is_ended_copy(records, sequence, &payment)? {
+            apply_event(records, sequence, Event::Decide(Decision::Withdrawal))?;
+            sequences.push(sequence);
+        }
+        (start, transfer_count) = (sequence + 1, transfer_count + payment.batch.transfers.len());
+    }
+    Ok((sequences, Some(start)))
 }
 
 fn encode_withdrawal(records: Records, sequence: u64, payment: &Payment) -> Result<Vec<u8>> {

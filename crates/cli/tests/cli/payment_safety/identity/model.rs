@@ -108,9 +108,8 @@ impl<'a> Model<'a> {
         if !matches!(outcome, Outcome::Settled | Outcome::Queued | Outcome::InsufficientFunds) {
             return Ok(());
         }
-        if let Some(stop) = stops.iter().find(|stop| {
-            self.can_stop(stop, batch) && self.has_record(stop, batch) && stop.covers_batch(batch)
-        }) {
+        if let Some(stop) = stops.iter().find(|stop| self.has_record(stop, batch) && stop.covers_batch(batch))
+        {
             return Err((Rule::StoppedMessageIsOrdered, format!("is the message of {}", stop.description)));
         }
         self.check_id(batch)?;
@@ -186,11 +185,10 @@ impl<'a> Model<'a> {
                 &format!("whose retry in step {} was refused", retry.index),
             );
         }
-        match stops.iter().find(|stop| {
-            batch.position >= stop.position
-                && self.can_stop(stop, batch)
-                && self.ends_copy(stop, source, row_index)
-        }) {
+        match stops
+            .iter()
+            .find(|stop| batch.position >= stop.position && self.ends_copy(stop, source, row_index))
+        {
             Some(stop) => {
                 build_error(Rule::EarlierCopyIsOrdered, &format!("a copy from before {}", stop.description))
             }

@@ -167,8 +167,9 @@ impl Debtor {
         let Some(waiting) = read.queue.iter().find(|waiting| is_same_id(&waiting.batch_id, batch_id)) else {
             return Response::Done;
         };
-        let batch = client.build_queue_cancellation(waiting.batch_position, read.ledger.time_ms);
-        let result = cluster.runtime.block_on(client.submit_batch(&client.sign_batch(batch).unwrap()));
+        let result = cluster.runtime.block_on(async {
+            client.cancel_queued_transfers(client.get_committed_receipt(waiting.batch_position).await?).await
+        });
         result.map_or_else(|error| Response::Unknown(error.to_string()), |_| Response::Done)
     }
 

@@ -40,6 +40,7 @@ impl Stop<'_> {
                     content.value_date == stopped.value_date
                         && (content.value_date.is_some() || content.date == stopped.date)
                 }
+                None if matches!(self.kind, StopKind::Withdrawal(_)) => content.date.0 <= stopped.date.0 + 6,
                 None => content.date.0.abs_diff(stopped.date.0) <= 6,
             };
             // A copy that is ordered first becomes the result, so its withdrawal is not confirmed.
@@ -233,30 +234,6 @@ impl Model<'_> {
         copy.index < stop_index
             && original_indexes.last() < copy_indexes.first()
             && !self.steps[original_indexes[0]..copy.index].iter().any(is_stop)
-    }
-
-    /// Promise 16 excepts a library's copy under another spelling from a library's cancellation. To a library,
-    /// and to the ledger without a history check, that is another id.
-    pub fn can_stop(&self, stop: &Stop, batch: &OrderedBatch) -> bool {
-        let is_by_library = |position: u64| {
-            self.steps.iter().any(|step| {
-                matches!(step.operation, Operation::Cancel(_, None))
-                    && (step.size_before..step.size_after).contains(&position)
-            })
-        };
-        let is_stopped_batch = |other: &&OrderedBatch| match stop.kind {
-            StopKind::Cancellation(cancelled) => other.position == cancelled.position,
-            // The retry of a cancelled batch is answered as `withdrawn` too.
-            StopKind::Refusal => other.content.key == stop.candidates[0].key,
-            StopKind::Withdrawal(_) => false,
-        };
-        let mut positions = self
-            .history
-            .batches
-            .iter()
-            .filter(is_stopped_batch)
-            .filter_map(|other| other.cancellation_position);
-        batch.checked_size.is_some() || !positions.any(is_by_library)
     }
 
     /// An earlier release has recorded less, and docs/upgrading.md states what the conversion can add.

@@ -1,0 +1,12 @@
+# Another journal ended the copy of a withdrawn payment only when it was due
+
+**Found by** a model tester of [the earlier fix](copy-in-another-journal.md). The copy stayed `pending` until its value date, kept a correction waiting, and was paid if that journal was restored and the sender repeated it.
+
+**Cause.** The scan stored the withdrawal's digests, and a payment that is held for its time has no check before it is due.
+
+**Fix.** The scan marks the journal, and the next pass over the withdrawals compares the earlier pending payments with the endings, 512 transfers in an operation. A digest cannot be inverted to the identifiers by which a journal's own withdrawal finds its copies.
+An index of the pending payments by digest would cost every payment a record.
+
+**Cost.** One read of the pending payments for each second in which another journal withdraws.
+
+**Test.** `another_journal_ends_its_held_copy_before_that_is_due`, seen to fail without the fix.
