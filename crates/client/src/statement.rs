@@ -69,6 +69,11 @@ impl StatementQuery {
         Ok(period_ms.end <= ledger_time_ms)
     }
 
+    /// Returns the indexes of the statement's movements among those of the period.
+    pub fn get_movement_indexes(&self) -> Range<u64> {
+        self.page.map_or(0..u64::MAX, StatementPage::get_indexes)
+    }
+
     /// Returns the ledger time for [`StatementBuilder`]. It is within the period if that ends after `confirmed_ms`.
     pub fn limit_ledger_time_ms(&self, ledger_time_ms: u64, confirmed_ms: u64) -> u64 {
         let end_ms = self.period_ms.end;
@@ -128,6 +133,16 @@ impl<W: Write> StatementBuilder<W> {
             (movement.time_ms, movement.value_date) = (self.last_ms, None);
         }
         self.writer.add_movement(&movement).map_err(convert_output_error)
+    }
+
+    /// As [`StatementWriter::skip_to_index`].
+    pub fn skip_to_index(&mut self, index: u64, balance: i64) {
+        self.writer.skip_to_index(index, balance);
+    }
+
+    /// As [`StatementWriter::skip_to_end`].
+    pub fn skip_to_end(&mut self, movement_count: u64) {
+        self.writer.skip_to_end(movement_count);
     }
 
     pub fn finish(self) -> Result<Statement, ClientError> {

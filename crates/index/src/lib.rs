@@ -21,6 +21,7 @@ mod feed;
 mod index;
 mod lookup;
 mod merge;
+mod paging;
 mod records;
 mod returns;
 mod segment;

@@ -28,6 +28,8 @@ pub(crate) enum Table {
     Movements = 3,
     /// The start of a [`TimeRun`], a time, and the first position of that run with that time.
     Times = 4,
+    /// The rest of a movement's key, and the start and the end of the segment, whose writer derives these records.
+    Samples = 5,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -12,11 +12,13 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use meridel_types::{BankId, Hash, decode, encode};
 
 use crate::{
     chain::Boundary,
     error::{IndexError, Result, convert_io_error},
+    paging::Sampler,
     records::{IndexState, MAX_KEY_BYTES, Record},
     temporary_files::create_temporary_file,
 };
@@ -157,9 +159,14 @@ pub(crate) fn write_segment(
         offset: 0,
         open_blocks: Vec::new(),
     };
-    for record in records {
+    let mut sampler = Sampler::default();
+    for record in records.filter_ok(|record| sampler.visit_record(record)) {
         writer.add_record(0, record?).map_err(&convert_error)?;
     }
+    sampler
+        .into_records(&positions)
+        .try_for_each(|record| writer.add_record(0, record))
+        .map_err(&convert_error)?;
     let needs_sync = writer.finish(start_root, state).map_err(&convert_error)? >= MIN_SYNCED_BYTES;
     let publish = || {
         if needs_sync {
@@ -248,7 +255,9 @@ impl Segment {
             Some(self.read_block(offset).map(|body| (offset, body)))
         });
         let leaves = blocks.filter(|block| block.as_ref().map_or(true, |(_, body)| body[0] == 0));
-        itertools::Itertools::flatten_ok(leaves.map(|block| block.map(|(_, body)| decode_records(body))))
+        leaves
+            .map_ok(|(_, body)| decode_records(body))
+            .flatten_ok()
             .skip_while(move |record| record.as_ref().is_ok_and(|record| *record < key))
     }
 

@@ -17,8 +17,8 @@ use crate::{
 };
 
 /// The table and the currency of a movement's record.
-const MOVEMENT_PREFIX_BYTES: usize = 4;
-const MOVEMENT_KEY_BYTES: usize = MOVEMENT_PREFIX_BYTES + POSITION_BYTES + size_of::<u32>();
+pub(crate) const MOVEMENT_PREFIX_BYTES: usize = 4;
+pub(crate) const MOVEMENT_KEY_BYTES: usize = MOVEMENT_PREFIX_BYTES + POSITION_BYTES + size_of::<u32>();
 
 pub(crate) enum Storage {
     /// A buffer's hashes yield the root at any position, so it can continue a segment that ends inside it.
@@ -183,6 +183,6 @@ impl Snapshot {
     }
 }
 
-fn decode_movement(record: &[u8]) -> StoredMovement {
+pub(crate) fn decode_movement(record: &[u8]) -> StoredMovement {
     decode(&record[MOVEMENT_KEY_BYTES..]).expect("the record has passed its checksum")
 }

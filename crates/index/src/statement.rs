@@ -44,25 +44,32 @@ impl HistoryIndex {
         if freshness == Freshness::Fresh && (query.bank != self.client.get_bank() || self.is_temporary()) {
             return Ok(self.client.write_statement(query, output).await?);
         }
-        let (view, scope) = match self.retry_after_damage(|| self.prepare_statement(query, freshness)).await {
-            Err(error @ (IndexError::Behind { .. } | IndexError::Io { .. }))
-                if freshness == Freshness::Fresh || matches!(error, IndexError::Io { .. }) =>
-            {
-                tracing::warn!("{error}; the statement is read from the nodes");
-                return Ok(self.client.write_statement(query, output).await?);
-            }
-            result => result?,
-        };
+        let (view, scope, movement_count) =
+            match self.retry_after_damage(|| self.prepare_statement(query, freshness)).await {
+                Err(error @ (IndexError::Behind { .. } | IndexError::Io { .. }))
+                    if freshness == Freshness::Fresh || matches!(error, IndexError::Io { .. }) =>
+                {
+                    tracing::warn!("{error}; the statement is read from the nodes");
+                    return Ok(self.client.write_statement(query, output).await?);
+                }
+                result => result?,
+            };
         let (query, verifier) = (query.clone(), Arc::clone(self.client.get_verifier()));
         run_cancellable(move |caller| {
             let View { snapshot, coverage, .. } = view;
             let positions = scope.positions.clone();
             let mut builder =
                 StatementBuilder::new(&verifier, &query, coverage.ledger_time_ms, scope, output)?;
-            for movement in snapshot.list_movements([query.currency].into_iter(), positions) {
+            let indexes = query.get_movement_indexes();
+            for (index, item) in
+                (indexes.start..).zip(snapshot.list_indexed_movements(query.currency, positions, indexes)?)
+            {
                 caller.check_is_waiting()?;
-                builder.add_movement(movement?)?;
+                let (balance_before, movement) = item?;
+                builder.skip_to_index(index, balance_before);
+                builder.add_movement(movement)?;
             }
+            builder.skip_to_end(movement_count);
             Ok(builder.finish()?)
         })
         .await
@@ -94,14 +101,15 @@ impl HistoryIndex {
         Ok((view, confirmed_ms))
     }
 
-    /// Reads every movement once, so that damage is
-    /// repaired before any output.
+    /// Reads the statement's movements once, so that damage is repaired before any output. For a page, it also
+    /// returns the number of movements in the period, and otherwise 0.
     async fn prepare_statement(
         &self,
         query: &StatementQuery,
         freshness: Freshness,
-    ) -> Result<(View, StatementScope)> {
-        let StatementQuery { bank, currency, period_ms, .. } = query.clone();
+    ) -> Result<(View, StatementScope, u64)> {
+        let StatementQuery { bank, currency, period_ms, page, .. } = query.clone();
+        let indexes = query.get_movement_indexes();
         let own_bank = self.client.get_bank();
         if bank != own_bank {
             let message = format!("the index holds the movements of {own_bank}, not of {bank}");
@@ -124,14 +132,20 @@ impl HistoryIndex {
             }
             let start = snapshot.find_position_by_time(period_ms.start, size)?;
             let end = if has_ended { snapshot.find_position_by_time(period_ms.end, size)? } else { size };
-            for movement in snapshot.list_movements([currency].into_iter(), start..end) {
+            for movement in snapshot.list_indexed_movements(currency, start..end, indexes)? {
                 caller.check_is_waiting()?;
                 movement?;
             }
+            let movement_count =
+                if page.is_some() { snapshot.count_movements(currency, start..end)? } else { 0 };
             let opening_balance = snapshot.find_balance(currency, start)?;
             let is_reopened = snapshot.state.has_reopened_period(period_ms.end, end);
             let credit_limit = account.filter(|_| !has_ended).map_or(0, |account| account.credit_limit);
-            Ok((view, StatementScope { positions: start..end, opening_balance, is_reopened, credit_limit }))
+            Ok((
+                view,
+                StatementScope { positions: start..end, opening_balance, is_reopened, credit_limit },
+                movement_count,
+            ))
         })
         .await
     }

@@ -72,7 +72,7 @@ impl StatementPage {
     }
 
     /// Returns the indexes of its entries in the statement.
-    pub(crate) fn get_indexes(self) -> Range<u64> {
+    pub fn get_indexes(self) -> Range<u64> {
         let [start, end] =
             [self.number - 1, self.number].map(|count| u64::from(count) * u64::from(self.size));
         start..end
@@ -207,6 +207,19 @@ impl<W: Write> StatementWriter<W> {
             Backend::Camt053(writer) => writer.write_entry(movement),
             Backend::Csv(writer) => writer.write_entry(movement, summary.closing_balance),
         }
+    }
+
+    /// Replaces the movements of earlier pages that were not added, which precede `index` and leave `balance`.
+    pub fn skip_to_index(&mut self, index: u64, balance: i64) {
+        if index > self.entry_count {
+            (self.entry_count, self.summary.opening_balance, self.summary.closing_balance) =
+                (index, balance, balance);
+        }
+    }
+
+    /// Replaces the movements of later pages that were not added. The period has `movement_count`.
+    pub fn skip_to_end(&mut self, movement_count: u64) {
+        self.entry_count = self.entry_count.max(movement_count);
     }
 
     /// Returns the number of pages that the movements so far fill, or `None` for a whole statement.

@@ -8,6 +8,7 @@ mod mock_ledger;
 #[path = "../../../client/tests/client/mock_node.rs"]
 mod mock_node;
 mod other_histories;
+mod pages;
 
 use std::{fs, ops::Range, path::PathBuf, sync::Arc};
 
