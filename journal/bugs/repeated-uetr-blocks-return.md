@@ -4,8 +4,8 @@
 
 **Cause.** The check fetched the receipt of every entry with the UETR, with a fresh read for each 100, under a permit of the lookups.
 
-**Fix.** It makes one fresh read, and joins the UETR's positions with the bank's own movements in the local index. It has its own permits.
+**Fix.** It makes one fresh read, and joins the UETR's positions with the bank's own movements in the local index. It has its own permits. Python's `build_return` does the same.
 
-**Cost.** None. Python's `build_return` still fetches each receipt, and has no timeout for the whole search.
+**Cost.** None.
 
-**Test.** The tests in `returns.rs` cover the new search. The delay has no test in the project: the testers' two scripts failed before the fix and pass with it.
+**Test.** The tests in `returns.rs` cover the new search. The delay has no test in the project: the testers' two scripts failed before the fix and pass with it. Python's `test_a_return_fetches_no_receipt_however_many_entries_have_its_uetr` fails without the fix.

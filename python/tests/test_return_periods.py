@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from meridel import History, Outcome, Transfer
+from meridel import History
 from meridel.errors import InvalidDataError, NoAnswerError
 
 DAY_MS = 86_400_000
@@ -17,22 +17,21 @@ def build_return(ledger_day, credit_day, return_day=None):
     """The days count from the local clock. The return, if any, follows the credit in the ledger."""
     now_ms = time.time_ns() // 1_000_000
 
-    def find_transfers(uetr, cursor):
-        position, day, debtor, creditor = (
-            (0, credit_day, DEBTOR, BANK) if uetr == UETR else (1, return_day, BANK, DEBTOR)
-        )
-        match = SimpleNamespace(
-            position=position,
-            time_ms=now_ms + (day or 0) * DAY_MS,
-            debtor=debtor,
-            transfer=Transfer(creditor, "EUR", 500, None, uetr),
-            outcome=Outcome.SETTLED,
-        )
-        return SimpleNamespace(transfers=[] if day is None else [match], next_cursor=None)
+    def list_movements(position, day, amount):
+        time_ms = now_ms + (day or 0) * DAY_MS
+        movement = SimpleNamespace(position=position, time_ms=time_ms, currency="EUR", amount=amount)
+        return [] if day is None else [movement]
 
-    view = SimpleNamespace(time_ms=now_ms + ledger_day * DAY_MS, confirmed_time_ms=now_ms)
+    view = SimpleNamespace(
+        time_ms=now_ms + ledger_day * DAY_MS,
+        confirmed_time_ms=now_ms,
+        list_uetr_movements=lambda keys: [
+            list_movements(0, credit_day, 500),
+            list_movements(1, return_day, -500),
+        ],
+    )
     history = History.__new__(History)
-    history.client, history.find_transfers = SimpleNamespace(bank=BANK), find_transfers
+    history.client = SimpleNamespace(bank=BANK)
     history._run_query = lambda query, allow_stale: query(view)
     return history.build_return(UETR, DEBTOR, "EUR", 500)
 

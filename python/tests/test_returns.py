@@ -2,6 +2,7 @@
 
 import uuid
 
+import pytest
 from test_delivery import get_error_code
 from test_devnet import BANKS, DATE, OPENING_BALANCE, ROOT, run_command, run_devnet
 
@@ -42,3 +43,29 @@ def test_a_credit_is_returned_once_whichever_client_sends_it(tmp_path):
         assert run_command("submit", "--config", configs[1], path)["outcomes"] == ["settled"]
         assert get_error_code(history.build_return, SAMPLE_UETR, BANKS[0], "EUR", 1) == "repeated_identifier"
         assert run_command("audit", "--config", configs[1])["counts"]["return_count"] == 2
+
+
+def test_a_return_fetches_no_receipt_however_many_entries_have_its_uetr(tmp_path):
+    with run_devnet(tmp_path):
+        configs = [tmp_path / "banks" / bank / "client.toml" for bank in BANKS[:3]]
+        debtor, other = (meridel.Client.from_config_file(configs[index]) for index in (0, 2))
+        history, uetr = meridel.History.from_config_file(configs[1]), uuid.uuid4()
+
+        def pay(client, batch_id, amount, uetr):
+            client.submit_batch(
+                client.sign_batch(batch_id, DATE, [Transfer(BANKS[1], "EUR", amount, None, uetr)])
+            )
+
+        for index in range(6):
+            pay(debtor, f"unfunded-{index}", 10 * OPENING_BALANCE, uetr)
+            pay(other, f"other-{index}", 900, uetr if index == 2 else None)
+        pay(debtor, "credit", 500, uetr)
+        run_command("index", "--config", configs[1])
+        history.client.get_committed_receipt = lambda position: pytest.fail(f"fetched position {position}")
+        assert get_error_code(history.build_return, uetr, BANKS[0], "EUR", 501) == "amount_exceeds_original"
+        batch = history.client.sign_batch("back", DATE, [history.build_return(uetr, BANKS[0], "EUR", 500)])
+        assert history.client.submit_batch(batch).outcomes == (Outcome.SETTLED,)
+        # The return is first after the index, and then in it.
+        for _ in range(2):
+            assert get_error_code(history.build_return, uetr, BANKS[0], "EUR", 500) == "duplicate_transfer"
+            run_command("index", "--config", configs[1])

@@ -20,7 +20,7 @@ from .codec import decode, report_malformed
 from .errors import InvalidDataError, NoAnswerError, require
 from .formats import BatchResult, Entry, Outcome, Transfer
 from .index_files import POSITION_BYTES, DamagedSegmentError, IndexSnapshot, encode_position, open_snapshot
-from .movements import Movement, list_movements, list_transfers
+from .movements import Movement, TransferSource, list_movements, list_transfers
 from .primitives import I64
 
 T = TypeVar("T")
@@ -94,6 +94,10 @@ class _StoredMovement:
     movement: Movement
 
 
+def _build_identifier_prefix(table: bytes, identifier: bytes) -> bytes:
+    return table + hashlib.sha256(identifier).digest()[:_KEY_HASH_BYTES]
+
+
 def _decode_movement(record: bytes) -> _StoredMovement:
     return decode(_StoredMovement, record[POSITION_BYTES + _ORDINAL_BYTES :])
 
@@ -138,13 +142,40 @@ class _View:
     def scan_movements(self, currency: str, position: int) -> Iterator[bytes]:
         return self.index.scan_prefix(_MOVEMENTS + currency.encode(), encode_position(position))
 
+    def merge_movement_records(self, position: int) -> Iterator[bytes]:
+        return heapq.merge(*(self.scan_movements(currency, position) for currency in self.indexed_balances))
+
     def read_movements(self, position: int) -> Iterator[Movement]:
-        for record in heapq.merge(
-            *(self.scan_movements(currency, position) for currency in self.indexed_balances)
-        ):
+        for record in self.merge_movement_records(position):
             yield _decode_movement(record).movement
         for entry_position, entry in self.read_unindexed_entries(position):
             yield from list_movements(self.client.bank, entry_position, entry)
+
+    def scan_uetr_movements(self, uetr: uuid.UUID) -> Iterator[Movement]:
+        """Yields the indexed movements that may have `uetr`."""
+        next_key = b""
+        for key in self.index.scan_prefix(_build_identifier_prefix(_UETRS, uetr.bytes), b""):
+            if key < next_key:
+                continue
+            for record in self.merge_movement_records(int.from_bytes(key, "big")):
+                if (next_key := record[:POSITION_BYTES]) > key:
+                    break
+                if uetr.bytes in record:
+                    yield _decode_movement(record).movement
+            else:
+                return
+
+    def list_uetr_movements(self, keys: list[tuple[uuid.UUID, str, str]]) -> list[list[Movement]]:
+        """Returns the bank's movements for each UETR, debtor and creditor.
+
+        It fetches no receipt, since any member can put a UETR into any number of entries that move nothing.
+        """
+        matches: dict[tuple[uuid.UUID | None, str, str], list[Movement]] = {key: [] for key in keys}
+        indexed = (self.scan_uetr_movements(uetr) for uetr, _, _ in keys)
+        for movement in itertools.chain(*indexed, self.read_movements(self.index.size)):
+            if isinstance(source := movement.source, TransferSource):
+                matches.get((source.uetr, source.debtor, source.creditor), []).append(movement)
+        return list(matches.values())
 
     def find_indexed_position(self, time_ms: int) -> int:
         """Returns the position after the last indexed entry whose time is before `time_ms`."""
@@ -217,7 +248,7 @@ class History:
             if text is not None
         ]
         require(len(keys) == 1, "malformed", "give exactly one of uetr, reference and batch_id")
-        prefix = keys[0][0] + hashlib.sha256(keys[0][1]).digest()[:_KEY_HASH_BYTES]
+        prefix = _build_identifier_prefix(*keys[0])
 
         def list_matches(position: int, entry: Entry) -> Iterator[TransferMatch]:
             for record in list_transfers(position, entry):
@@ -267,27 +298,25 @@ class History:
         NoAnswerError instead if the refusal depends on a ledger time that is ahead of the local clock.
         """
         bank, uetr = self.client.bank, uuid.uuid5(original_uetr, f"return/{creditor}")
-        time_ms, confirmed_ms = self._run_query(lambda view: (view.time_ms, view.confirmed_time_ms), False)
-        credits = [
-            match
-            for match in self._list_settled(original_uetr, creditor, bank)
-            if match.transfer.currency == currency
-        ]
-        returns = list(self._list_settled(uetr, bank, creditor))
+        keys = [(original_uetr, creditor, bank), (uetr, bank, creditor)]
+        time_ms, confirmed_ms, (all_credits, returns) = self._run_query(
+            lambda view: (view.time_ms, view.confirmed_time_ms, view.list_uetr_movements(keys)), False
+        )
+        credits = [credit for credit in all_credits if credit.currency == currency]
 
         def find_refusal(time_ms: int) -> tuple[str, str] | None:
             start_ms = time_ms - _RETURN_PERIOD_DAYS * _DAY_MS
-            originals = [match for match in credits if match.time_ms >= start_ms]
+            originals = [credit for credit in credits if credit.time_ms >= start_ms]
             for earlier in returns:
                 # After a reset of ledger time, a return can have an earlier time than its original.
                 if earlier.time_ms >= start_ms or (originals and earlier.position > originals[0].position):
-                    is_same = (earlier.transfer.currency, earlier.transfer.amount) == (currency, amount)
+                    is_same = (earlier.currency, abs(earlier.amount)) == (currency, amount)
                     code = "duplicate_transfer" if is_same else "repeated_identifier"
                     return code, f"UETR {original_uetr} was returned at position {earlier.position}"
             if not originals:
                 cause = f"no {currency} transfer with UETR {original_uetr} has settled from {creditor}"
                 return "original_not_found", f"{cause} to {bank} in the last {_RETURN_PERIOD_DAYS} days"
-            limit = max(match.transfer.amount for match in originals)
+            limit = max(abs(original.amount) for original in originals)
             cause = f"amount is {amount}, and that of the original is {limit}"
             return ("amount_exceeds_original", cause) if amount > limit else None
 
@@ -298,19 +327,6 @@ class History:
             cause = f"ledger time is {time_ms} ms, which is ahead of this machine's clock"
             raise NoAnswerError("unavailable", cause, {})
         raise InvalidDataError(*refusal)
-
-    def _list_settled(self, uetr: uuid.UUID, debtor: str, creditor: str) -> Iterator[TransferMatch]:
-        cursor: int | None = 0
-        while cursor is not None:
-            page = self.find_transfers(uetr=uetr, cursor=cursor)
-            for match in page.transfers:
-                if (match.debtor, match.transfer.creditor, match.outcome) == (
-                    debtor,
-                    creditor,
-                    Outcome.SETTLED,
-                ):
-                    yield match
-            cursor = page.next_cursor
 
     def read_feed(
         self, cursor: int = 0, *, limit: int = 10_000, credits_only: bool = False, allow_stale: bool = False
