@@ -12,7 +12,7 @@ impl Driver {
         let file = match &attempt.payment.delivery {
             None => return Ok(None),
             Some(Delivery::File(file)) => &file[..],
-            Some(Delivery::StoredRequest) => {
+            Some(Delivery::StoredRequest { .. }) => {
                 let sequence = attempt.sequence.context("only the gateway stores requests")?;
                 request =
                     self.journal.find_request(sequence).await?.context("the file to deliver is missing")?;

@@ -920,10 +920,14 @@ mod tests {
     use meridel_types::{DAY_MS, Date, testing::TestConsortium};
 
     use super::*;
-    use crate::{journal::StoredPayment, result::Refusal};
+    use crate::{journal::StoredPayment, message::Delivery, result::Refusal};
 
     /// Returns a queue with a payment of each priority, whose sequence number is its index.
     fn build_queue(priorities: &[Priority]) -> Queue {
+        build_delivering_queue(priorities, None)
+    }
+
+    fn build_delivering_queue(priorities: &[Priority], delivery: Option<Delivery>) -> Queue {
         let mut queue = Queue::default();
         for (sequence, &priority) in (0..).zip(priorities) {
             let batch = TestConsortium::new(4, 1).build_batch(0, &format!("p{sequence}"), &[(1, 5)]);
@@ -934,7 +938,7 @@ mod tests {
                 similar_policy: Default::default(),
                 priority,
                 origin: None,
-                delivery: None,
+                delivery: delivery.clone(),
             });
             let pending = PendingPayment {
                 stored: StoredPayment { sequence, payment, result: None },
@@ -960,6 +964,18 @@ mod tests {
             is_behind_barrier,
             is_withdrawing: false,
             is_revocable: false,
+        }
+    }
+
+    #[test]
+    fn delivered_files_count_with_their_length_toward_the_batches_in_flight() {
+        let priorities = [[Priority::Normal; 100].as_slice(), &[Priority::Urgent]].concat();
+        for (byte_count, expected_count) in [(60_000, 35), (2_000, 100)] {
+            let mut queue = build_delivering_queue(&priorities, Some(Delivery::StoredRequest { byte_count }));
+            assert_eq!(
+                list_sequences(&mut queue, 10),
+                Vec::from_iter([100].into_iter().chain(0..expected_count))
+            );
         }
     }
 

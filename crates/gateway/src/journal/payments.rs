@@ -20,6 +20,7 @@ use super::{
     },
     queue::{insert_queued_payment, read_resolved},
     records::{Encoded, PreparedRecords, Records},
+    requests::read_delivery,
     requests::remove_request,
     retention::PRUNED_PER_OPERATION,
     timing::MAX_HOLD_DAYS,
@@ -27,7 +28,7 @@ use super::{
 };
 use crate::{
     identity::{Identity, SimilarPolicy},
-    message::{Delivery, Origin, Payment, Priority},
+    message::{Origin, Payment, Priority},
     result::{PaymentResult, Refusal},
 };
 
@@ -241,7 +242,7 @@ pub(super) fn load_payment(records: Records, record: PaymentRecord) -> Result<St
             similar_policy,
             priority,
             origin,
-            delivery: is_delivered.then_some(Delivery::StoredRequest),
+            delivery: is_delivered.then(|| read_delivery(records, sequence)).transpose()?,
         }),
         result,
     })

@@ -12,6 +12,7 @@ use super::{
     keys::{Table, get_final_number},
     records::Records,
 };
+use crate::message::Delivery;
 
 /// Bounds the disk space of the stored requests. A payment past it is accepted without its request.
 const MAX_STORED_BYTES: u64 = 1 << 30;
@@ -75,6 +76,12 @@ pub(super) fn find_request(records: Records, sequence: u64) -> Result<Option<Pay
     records.find_value(&build_request_key(sequence))
 }
 
+/// Returns the delivery of a payment that has one. Its length includes the request's target.
+pub(super) fn read_delivery(records: Records, sequence: u64) -> Result<Delivery> {
+    let byte_count = records.find_value_length(&build_request_key(sequence))?.unwrap_or(0) as usize;
+    Ok(Delivery::StoredRequest { byte_count })
+}
+
 /// Replaces the stored request of a pending payment.
 pub(super) fn store_request(records: Records, sequence: u64, request: &PaymentRequest) -> Result<()> {
     remove_request(records, sequence)?;
@@ -130,6 +137,7 @@ mod tests {
                 store_request(records, sequence, &request).unwrap();
             }
             assert_eq!([0, 1, 2].map(is_stored), [true, true, false]);
+            assert!(matches!(read_delivery(records, 1), Ok(Delivery::StoredRequest { byte_count: 1000 })));
             [0, 2].into_iter().for_each(|sequence| remove_request(records, sequence).unwrap());
             assert_eq!(read_stored_bytes(records).unwrap(), MAX_STORED_BYTES - 1000);
             store_request(records, 3, &request).unwrap();
