@@ -9,10 +9,7 @@ mod withdrawals;
 
 use std::{
     path::PathBuf,
-    sync::{
-        Arc, Mutex, MutexGuard,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
@@ -52,6 +49,7 @@ pub(crate) enum FailureCause {
     LedgerTimeAhead,
     HsmUnavailable,
     CancellationsNotRecorded,
+    SignaturesNotRevoked,
     HistoryNotRead,
     #[serde(untagged)]
     Submission(ErrorCode),
@@ -68,8 +66,8 @@ pub(crate) struct Submitter {
     withdrawal_keys: WithdrawalKeyStore,
     start: Instant,
     has_completed_round: watch::Sender<bool>,
-    /// Whether the last round has left a payment unsigned because [`Self::record_cancellations`] failed.
-    is_waiting_for_cancellations: AtomicBool,
+    /// Set if the last round has left a payment unsigned because the ledger has not ordered a record of the gateway.
+    record_failure_cause: Mutex<Option<FailureCause>>,
 }
 
 impl Submitter {
@@ -102,7 +100,7 @@ impl Submitter {
             monitor,
             start: Instant::now(),
             has_completed_round: watch::Sender::new(false),
-            is_waiting_for_cancellations: AtomicBool::new(false),
+            record_failure_cause: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&submitter).run_rounds());
         tokio::spawn(Arc::clone(&submitter).run_withdrawals());
@@ -119,8 +117,8 @@ impl Submitter {
             Some(FailureCause::LedgerTimeAhead)
         } else if !self.reader.get_payment_key().is_available() {
             Some(FailureCause::HsmUnavailable)
-        } else if self.is_waiting_for_cancellations.load(Ordering::Relaxed) {
-            Some(FailureCause::CancellationsNotRecorded)
+        } else if let Some(cause) = *self.record_failure_cause.lock().expect("no holder of the lock panics") {
+            Some(cause)
         } else if !self.has_completed_round() || queue.has_round_failure() {
             Some(FailureCause::HistoryNotRead)
         } else {

@@ -118,8 +118,10 @@ fn limited_token_is_accepted_in_a_halt_and_paid_after_it() {
     }
     drop(gateway);
     let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    wait_until(|| gateway.get_path("/healthz").to_json()["cause"] == "signatures_not_revoked");
     cluster.end_halt();
     assert!(gateway.wait_for_position("first") < gateway.wait_for_position("second"));
+    wait_until(|| gateway.get_path("/healthz").status == 200);
 }
 
 #[apply(register_test!)]
