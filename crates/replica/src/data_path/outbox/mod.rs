@@ -287,7 +287,13 @@ impl Outbox {
             self.clock_us += MAX_COMMIT_GAP_US.min(gap_us);
             // Without lanes, the commits of an overloaded ledger can be as far apart as an outage lasts.
             let waiting_since_us = self.find_unserved_since_us().filter(|_| self.has_lanes);
-            self.outage_allowance.record_commit(waiting_since_us, now_us);
+            let has_backlog = self.has_backlog(SizeClass::Small);
+            let measure_mean_age_us = || {
+                let ages_us = self.entries.list_entries().map(|(_, entry)| now_us - entry.inserted_us);
+                // What the lanes have taken is never refused, and needs no allowance.
+                if has_backlog { ages_us.sum::<u64>() / self.entries.get_count().max(1) as u64 } else { 0 }
+            };
+            self.outage_allowance.record_commit(waiting_since_us, measure_mean_age_us, now_us);
         }
         for batch in batches.clone() {
             while self.entries.record_service(batch.debtor, now_us)

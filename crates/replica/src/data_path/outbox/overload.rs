@@ -41,15 +41,18 @@ impl Outbox {
         self.classes[SizeClass::from_batch(batch) as usize].overloaded_until_us.contains_key(&batch.debtor)
     }
 
-    /// Returns what the limits on the waits of `debtor` grow by. An outage excuses no overload that has preceded it.
-    fn get_outage_allowance_us(&self, class: SizeClass, debtor: BankId) -> u64 {
-        let is_overloaded = self.classes[class as usize].overloaded_until_us.contains_key(&debtor);
-        if is_overloaded { 0 } else { self.outage_allowance.get_us() }
+    /// Returns true if an outage explains why `entry` has reached `limit_us`. It excuses no overload that has preceded it.
+    fn is_wait_excused(&self, entry: &Entry, limit_us: u64) -> bool {
+        !self.is_overloaded(&entry.batch)
+            && self.outage_allowance.covers_wait(entry.inserted_us, limit_us, self.backlog_reviewed_us)
     }
 
     fn is_backlog_overdue(&self, class: SizeClass, debtor: BankId) -> bool {
-        self.measure_backlog_age_us(class, debtor)
-            >= MAX_ADMISSION_WAIT_US[class as usize] + self.get_outage_allowance_us(class, debtor)
+        let limit_us = MAX_ADMISSION_WAIT_US[class as usize];
+        self.measure_backlog_age_us(class, debtor) >= limit_us
+            && self
+                .find_queue_wait_us(class, debtor)
+                .is_some_and(|(_, entry)| !self.is_wait_excused(entry, limit_us))
     }
 
     /// Returns how long `batch` has waited since `since_us`, which is `since_clock_us` on the clock of commits.
@@ -136,11 +139,11 @@ impl Outbox {
                         .overloaded_until_us
                         .insert(debtor, now_us + OVERLOAD_MEMORY_US);
                 }
-                let max_wait_us = MAX_WAIT_FACTOR * MAX_ADMISSION_WAIT_US[class as usize]
-                    + self.get_outage_allowance_us(class, debtor);
+                let max_wait_us = MAX_WAIT_FACTOR * MAX_ADMISSION_WAIT_US[class as usize];
                 let mut kept = Vec::new();
-                while self.find_queue_wait_us(class, debtor).is_none_or(|(wait_us, _)| wait_us >= max_wait_us)
-                {
+                while self.find_queue_wait_us(class, debtor).is_none_or(|(wait_us, entry)| {
+                    wait_us >= max_wait_us && !self.is_wait_excused(entry, max_wait_us)
+                }) {
                     let first = self.find_queue_wait_us(class, debtor).map(|(_, entry)| {
                         let is_kept = entry.attempt_count > 0 || self.has_successors(&entry.batch);
                         (is_kept, entry.batch.get_encoded_length())
