@@ -16,6 +16,9 @@ use crate::{
 
 /// Two ordinary batches. An idle sender gets no more, because all of them may start at once.
 pub(crate) const MIN_SHARE_BYTES: u64 = 1_100;
+/// Large batches take the other connection, so a status does not show that they have arrived. With any grant, a
+/// sender may therefore have this much of them open at a carrier, and one batch more.
+pub(crate) const MAX_OPEN_LARGE_BYTES: u64 = 64 << 10;
 /// A sender shares the window for this long after its last handoff.
 const ACTIVE_US: u64 = 200_000;
 /// The own bank gets this many turns for each of another voter's.
@@ -33,6 +36,8 @@ const MIN_ALLOWANCE_BYTES: i64 = -(256 << 10);
 const COPY_COST: i64 = JUNK_COST + 1;
 /// By class, the copies that all carriers together forgive a sender. A client's retry through another node makes them.
 const COPY_BYTES_PER_MS: [i64; 2] = [128, 512];
+/// The pause that ends a suspension. A correct sender keeps to a grant of 0 for as long.
+const SUSPENSION_US: u64 = 200_000;
 /// A handoff is remembered this long after it has arrived or been parked. If it is parked then, it is junk.
 const MAX_CARRIED_US: u64 = 3_000_000;
 
@@ -61,6 +66,8 @@ struct Account {
     /// Both by class. The debt is deducted from the allowance.
     open_bytes: [u64; 2],
     copy_debt_bytes: [i64; 2],
+    /// By class. Until then the sender has no capacity.
+    suspended_until_us: [u64; 2],
 }
 
 impl Default for Account {
@@ -70,6 +77,7 @@ impl Default for Account {
             updated_us: 0,
             open_bytes: [0; 2],
             copy_debt_bytes: [0; 2],
+            suspended_until_us: [0; 2],
         }
     }
 }
@@ -220,14 +228,28 @@ impl Carrier {
         }
     }
 
-    fn compute_free_bytes(&self, sender: BankId, class: SizeClass, now_us: u64) -> u64 {
+    /// Runs for a handoff without capacity. A sender that ignores its grants gets none until it pauses, and loses what
+    /// it has earned. One without an allowance may have assumed the least grant, as all do without a recent status.
+    pub fn record_excess(&mut self, sender: BankId, class: SizeClass, now_us: u64) {
+        let (limit_bytes, _) = self.measure_account(sender, class, now_us);
+        let Some(account) = self.accounts.get_mut(&sender) else { return };
+        if limit_bytes > 0 || now_us < account.suspended_until_us[class as usize] {
+            account.suspended_until_us[class as usize] = now_us + SUSPENSION_US;
+            account.allowance_bytes = account.allowance_bytes.min(INITIAL_ALLOWANCE_BYTES);
+        }
+    }
+
+    /// Returns what `sender` may have open, and what it has.
+    fn measure_account(&self, sender: BankId, class: SizeClass, now_us: u64) -> (u64, u64) {
         let mut account = self.accounts.get(&sender).copied().unwrap_or_default();
         account.advance_time(self.voter_count, now_us);
-        if account.allowance_bytes >= INITIAL_ALLOWANCE_BYTES {
+        if now_us < account.suspended_until_us[class as usize] {
+            account.allowance_bytes = 0;
+        } else if account.allowance_bytes >= INITIAL_ALLOWANCE_BYTES {
             account.allowance_bytes = account.allowance_bytes.max(self.min_allowance_bytes);
         }
-        ((account.allowance_bytes - account.copy_debt_bytes[class as usize]).max(0) as u64)
-            .saturating_sub(account.open_bytes[class as usize])
+        let limit_bytes = (account.allowance_bytes - account.copy_debt_bytes[class as usize]).max(0);
+        (limit_bytes as u64, account.open_bytes[class as usize])
     }
 
     /// Returns what `sender` may hand off now, if the lane takes `window_bytes` in a round trip.
@@ -244,16 +266,22 @@ impl Carrier {
         };
         let grant_bytes =
             share_bytes.saturating_sub(self.queues[class as usize].get_flow_bytes(sender) as u64);
+        let (limit_bytes, open_bytes) = self.measure_account(sender, class, now_us);
         match role {
             Some(SenderRole::Own) => grant_bytes,
-            _ => grant_bytes.min(self.compute_free_bytes(sender, class, now_us)),
+            _ => grant_bytes.min(limit_bytes.saturating_sub(open_bytes)),
         }
     }
 
     /// A sender that keeps to its grants always has capacity. The allowance may be exceeded by one batch.
     pub fn has_capacity(&self, sender: BankId, class: SizeClass, now_us: u64) -> bool {
+        let (mut limit_bytes, open_bytes) = self.measure_account(sender, class, now_us);
+        if class == SizeClass::Large && limit_bytes > 0 {
+            // The sender may learn of a commit before this node.
+            limit_bytes = limit_bytes.max(2 * MAX_OPEN_LARGE_BYTES);
+        }
         // A handoff may outlast its record in the queue.
-        self.compute_free_bytes(sender, class, now_us) > 0
+        open_bytes < limit_bytes
             && self.queues[class as usize].get_flow_bytes(sender)
                 < MAX_ALLOWANCE_BYTES.max(self.min_allowance_bytes) as usize
     }

@@ -92,12 +92,20 @@ fn all_observers_together_get_one_share_of_a_lane() -> TestResult {
     const CARRIER: NodeIndex = 0;
     const VOTER: NodeIndex = 3;
     let mut cluster = start_with_observers(6)?;
-    // Each sender ignores its grant, and offers about all that the lane can carry.
+    // Each sender offers about all that the lane can carry, as far as its allowance permits: at first 3 batches, and
+    // one more for each commit. It uses half of that gain, because the carrier may learn of a commit later.
     cluster.set_capacity(CARRIER, Capacity { uplink_mbit_s: Some(10), ..Capacity::default() });
-    let mut start_size = 0;
+    let (mut start_size, mut sent_counts) = (0, [0; 10]);
     for index in 0..600 {
-        start_size = if index == 300 { cluster.list_batch_ids().len() } else { start_size };
-        for sender in VOTER..10 {
+        let batch_ids = cluster.list_batch_ids();
+        start_size = if index == 300 { batch_ids.len() } else { start_size };
+        for (sender, sent_count) in sent_counts.iter_mut().enumerate().skip(VOTER) {
+            let prefix = format!("{sender}-");
+            let committed_count = batch_ids.iter().filter(|id| id.starts_with(&prefix)).count();
+            if *sent_count - committed_count >= 3 + committed_count / 2 {
+                continue;
+            }
+            *sent_count += 1;
             let item = build_padding_batch(&cluster, sender, &format!("{sender}-{index}"), 10);
             cluster.inject_copies(sender, &[CARRIER], &build_handoff(cluster.get_epoch(), [item]));
         }

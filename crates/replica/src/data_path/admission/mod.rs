@@ -184,7 +184,7 @@ impl Admission {
         while pending.len() > 0 {
             let mut chunk = Vec::new();
             for (origin, item) in pending.by_ref().take(CHUNK_LENGTH) {
-                let outcome = self.screen_item(origin, &item, &queues, checker, context, &mut actions)?;
+                let outcome = self.screen_item(origin, &item, &mut queues, checker, context, &mut actions)?;
                 chunk.extend(outcome.map(|outcome| Candidate { origin, item, outcome }));
             }
             let (batch_indexes, batches): (Vec<usize>, Vec<_>) = std::iter::zip(0.., &chunk)
@@ -204,7 +204,7 @@ impl Admission {
                             origin,
                             &item,
                             lacks_predecessor,
-                            &queues,
+                            &mut queues,
                             context,
                             &mut actions,
                         ) {
@@ -228,7 +228,7 @@ impl Admission {
         &mut self,
         origin: Origin,
         item: &Item,
-        queues: &Queues,
+        queues: &mut Queues,
         checker: &ItemChecker<impl TableReader>,
         context: &Context,
         actions: &mut Vec<Action>,
@@ -263,17 +263,23 @@ impl Admission {
         Ok(has_capacity.then_some(Ok(lacks_predecessor)))
     }
 
-    /// Returns false, and answers a client, if there is no room for `item`. A banned peer has none.
+    /// Returns false if there is no room for `item`, and then answers a client or charges a handoff's sender. A banned
+    /// peer has no room.
     fn require_capacity(
         &self,
         origin: Origin,
         item: &Item,
         lacks_predecessor: bool,
-        queues: &Queues,
+        queues: &mut Queues,
         context: &Context,
         actions: &mut Vec<Action>,
     ) -> bool {
         let has_capacity = queues.has_capacity(origin, item, lacks_predecessor, context);
+        if let (Origin::Handoff(bank), Item::Batch(batch), false) = (origin, item, has_capacity)
+            && context.has_lanes
+        {
+            queues.carrier.record_excess(bank, SizeClass::from_batch(batch), context.timing.now_us);
+        }
         match origin {
             Origin::Client(id) if !has_capacity => {
                 let build_batch_error =

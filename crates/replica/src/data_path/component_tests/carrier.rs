@@ -135,6 +135,39 @@ fn an_allowance_grows_with_commits_and_falls_with_copies() {
 }
 
 #[test]
+fn a_sender_beyond_its_allowance_has_no_capacity_until_it_pauses() {
+    let (sender, class) = (get_bank(0), SizeClass::Small);
+    // The times of its handoffs beyond the allowance, and whether it has capacity after 300 ms.
+    for (excess_times_us, expected) in
+        [(&[0][..], true), (&[0, 150_000], false), (&[0, 150_000, 290_000], false)]
+    {
+        let (mut carrier, batch) = (Carrier::default(), build_batch(0, "a", 1));
+        carrier.accept_handoff(sender, Voter, batch.clone(), 0);
+        carrier.pop_batch(class).unwrap();
+        carrier.record_commit(batch.get_content_hash(), 0);
+        excess_times_us.iter().for_each(|time_us| carrier.record_excess(sender, class, *time_us));
+        let has_grant = carrier.compute_grant_bytes(sender, class, WINDOW_BYTES, 300_000) > 0;
+        assert_eq!(
+            [carrier.has_capacity(sender, class, 300_000), has_grant],
+            [expected; 2],
+            "{excess_times_us:?}"
+        );
+        assert!(carrier.has_capacity(sender, SizeClass::Large, 300_000));
+    }
+}
+
+#[test]
+fn a_sender_without_an_allowance_is_not_suspended_for_assuming_the_least_grant() {
+    let (mut carrier, sender, batch) = (Carrier::default(), get_bank(0), build_batch(0, "copy", 100));
+    carrier.accept_handoff(sender, Observer, batch.clone(), 0);
+    carrier.record_commit(batch.get_content_hash(), 0);
+    carrier.record_skip(batch.get_content_hash(), SkipCause::Other, 0);
+    assert!(!carrier.has_capacity(sender, SizeClass::Small, 0));
+    carrier.record_excess(sender, SizeClass::Small, 0);
+    assert!(carrier.has_capacity(sender, SizeClass::Small, 100_000));
+}
+
+#[test]
 fn a_carrier_takes_copies_at_its_share_of_a_fixed_rate() {
     let mut carrier = Carrier::default();
     carrier.set_voter_count(32);

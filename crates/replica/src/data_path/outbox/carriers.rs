@@ -4,7 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use meridel_types::BankId;
 
-use crate::{LaneStatus, SizeClass, data_path::carrier::MIN_SHARE_BYTES, peers::Backoff};
+use crate::{
+    LaneStatus, SizeClass,
+    data_path::carrier::{MAX_OPEN_LARGE_BYTES, MIN_SHARE_BYTES},
+    peers::Backoff,
+};
 
 /// An older grant gives way to the least one, because an idle carrier sends no status.
 const MAX_GRANT_AGE_US: u64 = 200_000;
@@ -19,8 +23,6 @@ const FAR_PENALTY_BYTES: u64 = 25 << 10;
 /// Among equal lanes, one that has never been late is chosen.
 const FAILED_PENALTY_BYTES: u64 = 1 << 10;
 const SATURATED_PENALTY_BYTES: u64 = 1 << 20;
-/// Large batches take the other connection, so a status does not show that they have arrived.
-const MAX_OPEN_LARGE_BYTES: u64 = 64 << 10;
 
 /// A lane that can take batches now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
