@@ -1,4 +1,4 @@
-# Open: without lanes, a leader can throttle a few banks
+# Without lanes, a leader could throttle a few banks for its term
 
 **Found by** a [model's review](../review-of-restored-tests.md), which restored the strategy `throttled-forwards` for the handoffs that now carry batches.
 
@@ -6,13 +6,23 @@
 
 **Cause.** A throttled bank's backlog is refused, so its oldest batch mostly stays within the three timeouts that allow for a queue at the leader. Fewer than f + 1 voters are affected, so only a handover could end the view.
 
-**Failed.** I applied the limit for padded blocks, 0.6 timeouts, while blocks are under 4 KiB. All three faulty leaders were then replaced within 6 s on four seeds. But 65 correct voters no longer recovered from a pause
-or an overload: two tests of that failed, with waits of 8 and 17 s.
+**Fix.** Only a full block shows such a queue. While blocks are under 4 KiB, a small batch that none has is late after 0.6 timeouts and the round trip to the leader, and its origin requests a handover. That needs evidence that the network is not the cause:
 
-**No small fix.** Any limit that applies only while blocks are small would pass the test, but the leader could evade it with an accomplice's batches, and would then look like a correct one with a busy member.
-A block does not name the origins of its batches, so a voter cannot check that they had equal turns. I made no second attempt.
+- The last commit was quick, no backoff remains, and no peer is ahead.
+- The origin's pings show no queue.
+- The wait exceeds the time that its open batches would take on an uplink of 0.5 Mbit/s.
 
-**One seed was too few.** The test stopped failing after unrelated changes, because seed 0 now replaces all three faulty leaders. The fault remains: on 8 of 12 seeds the last second's p99 is 0.7 to 1.4 s,
-against a limit of 0.5 s. Other intervals force it less often: 100 ms on 2 seeds, 250 ms on 1, and 400 ms on none. The test now requires the same limit of all 12 seeds.
+With `throttled-handoffs`, 23 of 24 seeds replace all three faulty leaders within 6 s, and the last second's p99 is the usual one. The other seed's victims send too little for a wait over 281 ms. Before, 8 of 12 seeds had a last second of 0.7 to 1.4 s.
 
-**Test.** `known_issue_a_leader_throttles_a_few_banks_without_lanes` is expected to fail. Once it passes, move its strategy to `strategies/`.
+| Attempt | Result |
+|---|---|
+| The limit while blocks are small, without that evidence | 65 correct voters no longer recovered from a pause or an overload: waits of 8 and 17 s |
+| No allowance for the uplink | A correct bank on 1 Mbit/s replaced a correct leader at four of five rates |
+| An allowance for the batches that have been proposed, or have committed in the last second | It did so at one or two rates, because its link was busy as a relay's |
+| The allowance added to the limit | Two of 12 seeds still had a slow sixth second |
+
+**Remaining.** A leader whose accomplices keep its blocks full looks like a correct one with a queue, and has the regular three timeouts. A block does not name the origins of its batches, so a voter cannot check that they had equal turns.
+Counting debtors instead would accuse a correct leader when one bank submits through many nodes.
+
+**Tests.** `a_leader_that_throttles_a_few_banks_is_replaced_without_lanes` was the expected failure, and has the same seeds and limit. `a_bank_with_a_slow_uplink_does_not_replace_a_correct_leader_without_lanes` fails without the allowance.
+`known_issue_a_leader_throttles_a_few_banks_behind_full_blocks` shows the remainder, with a bound of 3 s.

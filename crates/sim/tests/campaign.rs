@@ -88,6 +88,12 @@ fn schedules_with_observers_slow_leaders_and_lagging_nodes_keep_their_limits() {
     require_passing_seeds(&[416_908, 428_326, 468_767]);
 }
 
+#[test]
+fn the_seeds_that_missed_a_limit_in_0_4_0_keep_it() {
+    let seeds = [120_456, 542_548, 113_333, 548_393, 90_183, 106_200, 597_186, 229_828, 224_250, 23_240];
+    seeds.into_par_iter().for_each(|seed| require_passing_seeds(&[seed]));
+}
+
 /// One run in 6 to 30 of each plan missed a limit. `scenarios/backlogs.rs` forces each cause.
 fn require_passing_plans(run_count: u64) {
     let runs = [9_713, 47_009, 63_721, 74_605, 81_524]
@@ -135,6 +141,13 @@ fn a_wide_area_run_adds_to_the_ordinary_run_of_its_seed() {
     }
 }
 
+/// See journal/bugs/least-credit-on-idle-links.md.
+#[test]
+fn a_slow_leader_is_replaced_although_its_bursts_look_like_queues() {
+    let options = ScheduleOptions { has_wide_area: true, ..ScheduleOptions::default() };
+    assert_eq!(run_schedule(32_023_160, &options).violation, None);
+}
+
 /// Any change to the replica alters each run, so the issue counts as fixed once all seeds pass.
 #[test]
 #[should_panic(expected = "fail the overload check")]
@@ -144,7 +157,7 @@ fn known_issue_an_overloaded_ledger_on_slow_links_misses_its_limits() {
         let violation = run_schedule(*seed, &options).violation;
         violation.is_some_and(|violation| violation.check == Check::Throughput)
     };
-    let seeds = [7_301_120, 7_303_290, 32_019_569, 32_023_160].into_par_iter().filter(fails_under_overload);
+    let seeds = [7_301_120, 7_303_290, 32_019_569].into_par_iter().filter(fails_under_overload);
     let seeds: Vec<_> = seeds.collect();
     assert!(seeds.is_empty(), "{seeds:?} fail the overload check");
 }

@@ -3,13 +3,14 @@
 use std::{
     fs,
     num::NonZero,
+    ops::Range,
     path::{Path, PathBuf},
 };
 
 use meridel_adversary::{Behavior, strategy::Strategy};
 use meridel_replica::{Message, VoteRouting};
 use meridel_sim::{
-    Cluster, Evaluator, LoadOptions, LoadReport, Mark, RuleAction, SECOND_US, Search, get_bank,
+    Capacity, Cluster, Evaluator, LoadOptions, LoadReport, Mark, RuleAction, SECOND_US, Search, get_bank,
 };
 use meridel_types::Item;
 use rayon::prelude::*;
@@ -136,41 +137,74 @@ fn no_kept_strategy_does_lasting_damage_without_lanes() {
     assert!(damage.is_empty(), "{damage}");
 }
 
+fn build_relayed_options(seed: u64) -> LoadOptions {
+    LoadOptions {
+        vote_routing: Some(VoteRouting::Relays),
+        duration_s: 6,
+        seed,
+        ..build_wide_area_options(20, 40)
+    }
+}
+
 /// The limit is that of `describe_damage`, and must hold for every seed: on some, a burst of one bank gets the
 /// faulty leaders replaced by chance. See journal/bugs/throttling-leader.md.
-#[test]
-#[should_panic(expected = "more than triples p99")]
-fn known_issue_a_leader_throttles_a_few_banks_without_lanes() {
-    let strategy =
-        read_strategy(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/throttled-handoffs.json"), 4);
-    (0..12).into_par_iter().for_each(|seed| {
-        let options = LoadOptions {
-            vote_routing: Some(VoteRouting::Relays),
-            duration_s: 6,
-            seed,
-            ..build_wide_area_options(20, 40)
-        };
-        let evaluator = Evaluator::new(options).unwrap();
-        let (_, report) = evaluator.run_strategy(&strategy).unwrap();
-        let max_p99_us = WITHOUT_LANES.max_p99_ratio * evaluator.baseline.total.latencies.p99_us;
+fn check_throttling_leaders(strategy: &Strategy, seeds: Range<u64>) {
+    let reports = seeds.into_par_iter().map(|seed| {
+        let evaluator = Evaluator::new(build_relayed_options(seed)).unwrap();
+        let (_, report) = evaluator.run_strategy(strategy).unwrap();
+        assert!(
+            report.total.latencies.max_us < 3 * SECOND_US,
+            "a batch waits 3 s with seed {seed}: {report}"
+        );
+        (seed, report, WITHOUT_LANES.max_p99_ratio * evaluator.baseline.total.latencies.p99_us)
+    });
+    for (seed, report, max_p99_us) in reports.collect::<Vec<_>>() {
         assert!(
             report.seconds[5].submitted.latencies.p99_us <= max_p99_us,
             "the leader more than triples p99 with seed {seed}: {report}"
         );
+    }
+}
+
+fn read_kept_strategy(name: &str, max_budget_mbit_s: u16) -> Strategy {
+    read_strategy(&Path::new(STRATEGY_DIRECTORY).join(format!("{name}.json")), max_budget_mbit_s)
+}
+
+#[test]
+fn a_leader_that_throttles_a_few_banks_is_replaced_without_lanes() {
+    check_throttling_leaders(&read_kept_strategy("throttled-handoffs", 4), 0..12);
+}
+
+#[test]
+#[should_panic(expected = "more than triples p99")]
+fn known_issue_a_leader_throttles_a_few_banks_behind_full_blocks() {
+    let mut strategy = read_kept_strategy("throttled-handoffs", 4);
+    let send = r#"{"trigger":{"timer":{"interval_ms":10}},"message":{"handoff":{"work":"large_batch","bytes":4200}},"count":1}"#;
+    let rule = format!(r#"{{"condition":"following","peers":"leader","action":{{"send":{send}}}}}"#);
+    strategy.rules.push(serde_json::from_str(&rule).unwrap());
+    check_throttling_leaders(&strategy, 0..4);
+}
+
+/// Its batches wait as long as throttled ones, and the blocks are as small.
+#[test]
+fn a_bank_with_a_slow_uplink_does_not_replace_a_correct_leader_without_lanes() {
+    [150, 250, 400].into_par_iter().for_each(|batches_per_s| {
+        let options = LoadOptions { skew: 4.0, batches_per_s, duration_s: 4, ..build_relayed_options(0) };
+        let mut cluster = options.build_cluster();
+        cluster.start_and_warm_up().unwrap();
+        cluster.set_capacity(0, Capacity { uplink_mbit_s: Some(1), ..Capacity::new(Some(20)) });
+        let report = cluster.run_load(&options, |_, _| Ok(())).unwrap();
+        assert_eq!(report.view_change_count, 0, "{batches_per_s} batches/s: {report}");
     });
 }
 
 #[test]
 fn a_padding_leader_is_replaced_without_lanes() {
-    let options = LoadOptions {
-        vote_routing: Some(VoteRouting::Relays),
-        duration_s: 6,
-        ..build_wide_area_options(20, 40)
-    };
-    let path = Path::new(STRATEGY_DIRECTORY).join(format!("{PADDING_LEADER}.json"));
-    // With overlapping blocks, the kept strategy alone hardly delays a batch.
+    let options = build_relayed_options(0);
+    let (report, _) = run_kept_strategy(PADDING_LEADER, 4, &options);
+    assert_eq!(report.view_change_count, 3, "{report}");
     for copy_count in [2, 4] {
-        let mut strategy = read_strategy(&path, u16::MAX);
+        let mut strategy = read_kept_strategy(PADDING_LEADER, u16::MAX);
         let padding_rule = strategy.rules[1];
         strategy.rules.extend(std::iter::repeat_n(padding_rule, copy_count - 1));
         strategy.budget_mbit_s = NonZero::new(20).unwrap();
@@ -240,8 +274,7 @@ fn describe_damage(
 fn run_kept_strategy(name: &str, max_budget_mbit_s: u16, options: &LoadOptions) -> (LoadReport, usize) {
     let mut cluster = options.build_cluster();
     cluster.start_and_warm_up().unwrap();
-    let path = Path::new(STRATEGY_DIRECTORY).join(format!("{name}.json"));
-    let faulty_nodes = cluster.set_strategy(&read_strategy(&path, max_budget_mbit_s)).unwrap();
+    let faulty_nodes = cluster.set_strategy(&read_kept_strategy(name, max_budget_mbit_s)).unwrap();
     (cluster.run_load(options, |_, _| Ok(())).unwrap(), count_batches(&cluster, &faulty_nodes))
 }
 
@@ -401,24 +434,51 @@ fn known_issue_flooding_leaders_delay_one_bank_for_seconds() {
         cluster.run_load(&options, |_, _| Ok(())).unwrap().total.latencies.max_us
     };
     let waits_us: Vec<_> = (1..4).into_par_iter().map(measure_wait_us).collect();
-    let slow_count = waits_us.iter().filter(|us| **us >= 2 * SECOND_US).count();
-    assert!(slow_count <= 1, "most runs have a wait of 2 s: {waits_us:?} us");
+    assert!(waits_us.iter().all(|us| *us < 2 * SECOND_US), "a batch waits 2 s: {waits_us:?} us");
     assert!(waits_us.iter().all(|us| *us < SECOND_US / 2), "the flood delays a batch: {waits_us:?} us");
 }
 
-/// See journal/longest-waits.md.
+fn build_handoff_flood_options(seed: u64) -> LoadOptions {
+    LoadOptions { duration_s: 3, drain_s: 3, seed, ..build_wide_area_options(30, 600) }
+}
+
+/// See journal/bugs/handoff-flood.md.
 #[test]
-#[should_panic(expected = "the handoffs raise p99")]
-fn known_issue_a_flood_of_valid_handoffs_fills_the_links_of_correct_carriers() {
-    let strategy = Strategy::read(&Path::new(STRATEGY_DIRECTORY).join("handoff-flood.json")).unwrap();
-    let options = LoadOptions {
-        voter_count: 13,
-        link_mbit_s: Some(30),
-        batches_per_s: 600,
-        duration_s: 3,
-        drain_s: 3,
-        ..LoadOptions::default()
-    };
-    let (impact, _) = Evaluator::new(options).unwrap().run_strategy(&strategy).unwrap();
-    assert!(impact.is_tolerated(), "the handoffs raise p99: {impact}");
+fn a_flood_of_valid_handoffs_does_not_fill_the_links_of_correct_carriers() {
+    let mut strategy = read_kept_strategy("handoff-flood", u16::MAX);
+    // No flooder leads.
+    strategy.placement.first_offset = 1;
+    (0..3).into_par_iter().for_each(|seed| {
+        let evaluator = Evaluator::new(build_handoff_flood_options(seed)).unwrap();
+        let (impact, report) = evaluator.run_strategy(&strategy).unwrap();
+        assert!(impact.is_tolerated(), "the handoffs raise p99 with seed {seed}: {impact}\n{report}");
+    });
+}
+
+/// The first leader's flood fills its own uplink.
+#[test]
+#[should_panic(expected = "the leader raises p99")]
+fn known_issue_a_leader_that_floods_handoffs_is_slow_until_it_is_replaced() {
+    let evaluator = Evaluator::new(build_handoff_flood_options(0)).unwrap();
+    let (impact, report) = evaluator.run_strategy(&read_kept_strategy("handoff-flood", u16::MAX)).unwrap();
+    let max_p99_us = WITH_LANES.max_p99_ratio * evaluator.baseline.total.latencies.p99_us;
+    assert!(
+        report.total.receipt_count == report.total.submitted_count
+            && report.total.latencies.max_us < SECOND_US
+            && report.seconds[2].submitted.latencies.p99_us <= max_p99_us,
+        "the flood does lasting damage: {report}"
+    );
+    assert!(impact.is_tolerated(), "the leader raises p99: {impact}");
+}
+
+/// See journal/bugs/large-handoffs-dropped.md.
+#[test]
+fn carriers_drop_no_large_handoff_of_a_correct_bank() {
+    let options = LoadOptions { transfer_count: 400, skew: 4.0, ..build_wide_area_options(100, 150) };
+    let report = meridel_sim::run_load(&options).unwrap();
+    assert!(
+        report.counters["handoffs"] > 100 && !report.counters.contains_key("late_placements"),
+        "{report}"
+    );
+    assert!(report.total.latencies.max_us < SECOND_US, "{report}");
 }

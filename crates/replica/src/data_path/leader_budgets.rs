@@ -3,7 +3,7 @@
 
 use crate::data_path::timing::Timing;
 
-const MIN_BLOCK_BYTES: u64 = 8 << 10;
+pub(crate) const MIN_BLOCK_BYTES: u64 = 8 << 10;
 /// A block exceeds its budget by its last batch.
 const SMALL_BLOCK_BYTES: u64 = MIN_BLOCK_BYTES + (1 << 10);
 /// The next leader knows nothing about its link, so a failed view leads back here.

@@ -19,6 +19,8 @@ const TARGET_QUEUE_US: u64 = 40_000;
 const IDLE_WINDOW_US: u64 = 40_000;
 /// A voter whose own credit is this many times the granted one expects more from the leader.
 const WITHHELD_CREDIT_FACTOR: u64 = 8;
+/// A send window of this many times the grant has grown without a queue, so a leader's bursts explain any present one.
+const UNUSED_WINDOW_FACTOR: u64 = 2;
 /// From this round trip on, waiting for each certificate costs more than overlapping blocks does.
 pub(crate) const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
 /// A block costs each node time in proportion to the voters. See journal/routing.md.
@@ -129,7 +131,8 @@ impl Pacing {
         self.credit.get_size() >= WITHHELD_CREDIT_FACTOR * self.granted_bytes
             && window_bytes >= self.granted_bytes
             && self.smoothed_prepare_us < timing.round_trip_us + TARGET_QUEUE_US / 4
-            && self.smoothed_link_queue_us < TARGET_QUEUE_US / 4
+            && (self.smoothed_link_queue_us < TARGET_QUEUE_US / 4
+                || window_bytes >= UNUSED_WINDOW_FACTOR * self.granted_bytes)
     }
 
     pub fn set_congested(&mut self, is_congested: bool) {

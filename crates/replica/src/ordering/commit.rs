@@ -114,6 +114,7 @@ impl<S: Store> Replica<S> {
             self.requests.complete_waiters(&key, position, Some(entry));
         }
         self.pacemaker.record_entries(self.now.monotonic_us);
+        self.measure_padding(entries);
         self.add_to_counter("committed_entries", entries.len() as u64);
     }
 

@@ -8,6 +8,7 @@ mod delays;
 mod handover;
 mod lateness;
 pub(crate) mod pacemaker;
+mod padding;
 mod routing;
 mod silence;
 pub(crate) mod timeouts;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meridel_consensus::Fence;
-use meridel_types::{BankId, Rank, TimeoutCertificate, TimeoutStatement, Verified};
+use meridel_types::{BankId, ExecutedEntry, Rank, TimeoutCertificate, TimeoutStatement, Verified};
 
 use super::{
     context::{Leaders, ViewContext},
@@ -79,6 +79,21 @@ impl<S: Store> Replica<S> {
             resend_interval_us: self.epoch.compute_resend_interval_us(),
             term_us: 1000 * self.config.settings.leader_term_ms,
         }
+    }
+
+    /// Runs for committed `entries`. With lanes, the leader's bank has the same credit as any other.
+    pub(crate) fn measure_padding(&mut self, entries: &[ExecutedEntry]) {
+        if self.has_lanes() || !self.is_following() {
+            return;
+        }
+        let (mut leader_bytes, mut other_bytes) = (0, 0);
+        for batch in entries.iter().filter_map(|executed| executed.entry.as_batch()) {
+            let byte_count =
+                if batch.debtor == self.view.leader { &mut leader_bytes } else { &mut other_bytes };
+            *byte_count += batch.get_encoded_length() as u64;
+        }
+        let timeout_us = self.compute_base_timeout_us();
+        self.pacemaker.record_batches(leader_bytes, other_bytes, timeout_us, self.now.monotonic_us);
     }
 
     fn is_slow_leader(&self) -> bool {

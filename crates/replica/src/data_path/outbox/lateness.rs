@@ -19,7 +19,7 @@ const BYTES_PER_TIMEOUT: u64 = 64 << 10;
 /// few batches.
 pub(crate) const QUEUED_TIMEOUT_US: u64 = 2_500_000;
 const HANDOFF_BYTES_PER_TIMEOUT: u64 = 1 << 20;
-/// While the own lane advances, a large batch there may take the time of its copies on 0.5 Mbit/s.
+/// An uplink of 0.5 Mbit/s. While the own lane advances, a large batch there may take the time of its copies on that.
 const MAX_UPLOAD_US_PER_BYTE: u64 = 16;
 const MIN_GROWTH_BYTES: u64 = 16 << 10;
 const MAX_DOUBLING_COUNT: u32 = 4;
@@ -64,6 +64,12 @@ impl Outbox {
         let (placed_us, _) =
             self.classes[0].placements.iter().find(|placement| self.find_placed(placement).is_some())?;
         Some(now_us - self.timers_started_us.max(*placed_us))
+    }
+
+    /// Returns the time that the slowest uplink needs for all placements at `carrier`.
+    pub fn estimate_upload_us(&self, carrier: BankId) -> u64 {
+        let open_bytes = SizeClass::ALL.map(|class| self.carriers.get_open_bytes(carrier, class));
+        open_bytes.iter().sum::<u64>() * MAX_UPLOAD_US_PER_BYTE
     }
 
     /// Returns the large entry with the oldest placement among those that wait for no predecessor.

@@ -154,6 +154,7 @@ impl<S: Store> Replica<S> {
             },
             is_following: self.is_following(),
             is_block_under_way: self.pacemaker.is_awaiting_commit() || self.catch_up.is_behind(),
+            are_commits_timely: self.pacemaker.is_committing_quickly() && !self.catch_up.is_behind(),
             lacks_cuts: self.chain.get_blocks().last().map_or(self.view.is_root_pulled, is_pulled_whole),
             is_own_lane_named: self.chain.get_blocks().any(is_named),
         };

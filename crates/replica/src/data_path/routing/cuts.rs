@@ -184,8 +184,9 @@ impl<S: Store> Replica<S> {
         let payload = &block.proposal.payload;
         if !self.has_lanes() && !self.is_leader() {
             let (byte_count, received_us) = (block.byte_count, block.received_us);
+            let (leader, target_bytes) = (self.view.leader, self.config.settings.target_block_bytes);
             let proposed =
-                ProposedBlock { leader: self.view.leader, items: &payload.items, byte_count, received_us };
+                ProposedBlock { leader, items: &payload.items, byte_count, target_bytes, received_us };
             self.view.waits.record_block(&proposed, &self.outbox, self.now.monotonic_us);
         }
         self.inline_work.record_ordered_payload(payload);

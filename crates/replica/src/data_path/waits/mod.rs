@@ -72,6 +72,8 @@ pub(crate) struct WaitContext<'a> {
     pub is_following: bool,
     /// A block awaits its commit, or a faulty relay may have withheld one.
     pub is_block_under_way: bool,
+    /// The last commit was quick, no backoff remains, and no peer is ahead.
+    pub are_commits_timely: bool,
     /// The newest block of the view had to be pulled whole.
     pub lacks_cuts: bool,
     /// An uncommitted block names the own small lane.
@@ -152,6 +154,7 @@ impl WaitMonitor {
             let percent =
                 self.omissions.measure_percent(work.outbox, input.is_block_under_way, &context.timing);
             waits.longest_us = waits.longest_us.max(limits.proposal_us * percent / 100);
+            waits.own_us = waits.own_us.max(self.measure_throttling_us(work.outbox, peers, input));
         }
         waits.longest_us = waits.longest_us.max(waits.own_us);
         // While other lanes serve this node, it only complains. A handover costs it a catch-up, and everybody a pause.
@@ -163,6 +166,22 @@ impl WaitMonitor {
             waits.own_us = work.outbox.measure_service_wait_us(now_us).saturating_sub(base_timeout_us);
         }
         Ok((waits, actions))
+    }
+
+    /// Returns a wait of own work, scaled to `limits.proposal_us`, that neither a queue at the leader nor a slow
+    /// network explains. Too few voters may share it, so it leads to a handover. See journal/bugs/throttling-leader.md.
+    fn measure_throttling_us(&self, outbox: &Outbox, peers: &impl PeerView, input: &WaitContext) -> u64 {
+        let Context { timing, leader, .. } = input.context;
+        let has_queues = peers.get_round_trip_us() >= timing.round_trip_us + timing.timeout_us / 8;
+        if !input.are_commits_timely || has_queues {
+            return 0;
+        }
+        // The leader can delay its pongs.
+        let distance_us = peers.get_distance_us(*leader).min(timing.timeout_us / 2);
+        let upload_us = outbox.estimate_upload_us(*leader);
+        input.limits.proposal_us
+            * self.omissions.measure_throttling_percent(outbox, distance_us, upload_us, timing)
+            / 100
     }
 
     fn review_outbox(

@@ -17,6 +17,7 @@ struct Fixture {
     is_following: bool,
     is_halted: bool,
     is_block_under_way: bool,
+    are_commits_timely: bool,
 }
 
 impl Fixture {
@@ -37,7 +38,16 @@ impl Fixture {
             is_following: true,
             is_halted: false,
             is_block_under_way: true,
+            are_commits_timely: false,
         }
+    }
+
+    fn record_block(&mut self, batches: &[&SignedBatch], target_bytes: usize, received_us: u64) {
+        let byte_count = batches.iter().map(|batch| batch.get_encoded_length()).sum();
+        let items = Vec::from_iter(batches.iter().map(|&batch| Item::Batch(batch.clone())));
+        let block =
+            ProposedBlock { leader: get_bank(1), items: &items, byte_count, target_bytes, received_us };
+        self.monitor.record_block(&block, &self.outbox, received_us);
     }
 
     fn review_work(&mut self, now_us: u64) -> (Waits, String) {
@@ -48,6 +58,7 @@ impl Fixture {
             transfer: TransferProgress::default(),
             is_following: self.is_following,
             is_block_under_way: self.is_block_under_way,
+            are_commits_timely: self.are_commits_timely,
             lacks_cuts: false,
             is_own_lane_named: false,
         };
@@ -120,15 +131,35 @@ fn an_omission_counts_while_the_leader_is_idle_or_pads_its_blocks() {
     ] {
         let mut fixture = Fixture { is_block_under_way, ..Fixture::new(std::slice::from_ref(&own)) };
         if let Some(batches) = batches {
-            let byte_count = batches.iter().map(|batch| batch.get_encoded_length()).sum();
-            let items = Vec::from_iter(batches.into_iter().cloned().map(Item::Batch));
-            let block = ProposedBlock { leader: get_bank(1), items: &items, byte_count, received_us: 60_001 };
-            fixture.monitor.record_block(&block, &fixture.outbox, 60_001);
+            fixture.record_block(&batches, 1 << 20, 60_001);
         }
         assert_eq!(
             fixture.review_work(120_001).0.longest_us,
             LIMITS.proposal_us * percent / 100,
             "{percent}"
+        );
+    }
+}
+
+#[test]
+fn an_omission_from_small_blocks_counts_as_an_own_wait_while_commits_are_timely() {
+    let [small, full] =
+        [1, LARGE_TRANSFER_COUNT].map(|transfer_count| build_batch(2, "other", transfer_count));
+    // The batch of a block after 60 ms, `target_block_bytes`, whether commits are timely, and the percent of the limit.
+    for (batch, target_bytes, are_commits_timely, percent) in [
+        (&small, 1 << 20, true, 100),
+        (&small, 1 << 20, false, 0),
+        (&small, 1, true, 50),
+        (&full, 1 << 20, true, 50),
+    ] {
+        let mut fixture = Fixture { are_commits_timely, ..Fixture::new(&[build_batch(0, "a", 1)]) };
+        fixture.record_block(&[], target_bytes, 1);
+        fixture.record_block(&[batch], target_bytes, 60_001);
+        // The round trip to the leader, 30 ms, is excused.
+        assert_eq!(
+            fixture.review_work(150_001).0.own_us,
+            LIMITS.proposal_us * percent / 100,
+            "{target_bytes}"
         );
     }
 }

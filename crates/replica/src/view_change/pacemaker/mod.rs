@@ -13,6 +13,7 @@ use meridel_types::BankId;
 use super::{
     context::{Leaders, ViewContext},
     handover::{Grant, Handovers, ViewSummary},
+    padding::PaddingMeter,
     silence::{SilenceAction, SilenceDetector},
     timers::{ViewOutcome, ViewTimers},
 };
@@ -105,6 +106,7 @@ struct ViewRecord {
     first_entry_us: Option<u64>,
     /// When a member without a vote first reported overdue work.
     first_observer_request_us: Option<u64>,
+    padding: PaddingMeter,
     has_invalid_proposal: bool,
     needs_handover: bool,
     /// When to repeat this node's handover request, once it has been sent.
@@ -164,6 +166,14 @@ impl Pacemaker {
         self.busy_until_us = limit_us.min(self.busy_until_us.max(now_us) + BUSY_INTERVAL_US);
     }
 
+    /// Runs for each commit without lanes, with the bytes of the batches of the leader's bank, and of all others.
+    pub fn record_batches(&mut self, leader_bytes: u64, other_bytes: u64, base_timeout_us: u64, now_us: u64) {
+        // A failure shrinks the other origins' windows, and one more view change would prolong it.
+        if !self.has_recent_failure() {
+            self.view.padding.record_commit(leader_bytes, other_bytes, base_timeout_us, now_us);
+        }
+    }
+
     /// Returns true if a commit vote may let this node sign its timeout.
     pub fn has_delayed_timeout(&self) -> bool {
         self.view.awaited_vote.is_some()
@@ -177,6 +187,11 @@ impl Pacemaker {
     /// Returns true if `voter` has ignored a ping, and has sent nothing since.
     pub fn is_silent(&self, voter: BankId) -> bool {
         self.silence.is_silent(voter)
+    }
+
+    /// Returns true if the view's last commit came within half a timeout, and no backoff remains.
+    pub fn is_committing_quickly(&self) -> bool {
+        self.timers.is_committing_quickly()
     }
 
     pub fn is_awaiting_commit(&self) -> bool {
@@ -479,10 +494,12 @@ impl Pacemaker {
         let term_us = context.term_us.max(MIN_TERM_ROUND_TRIPS * context.round_trip_us);
         let term_start_us =
             self.view.first_entry_us.into_iter().chain(self.view.first_observer_request_us).min();
-        let leading_us = term_start_us.map_or(0, |since_us| context.now_us - since_us);
+        let term_end_us = term_start_us.map(|start_us| start_us + term_us);
+        let term_end_us = term_end_us.into_iter().chain(self.view.padding.find_term_end_us()).min();
+        let overtime_us = term_end_us.map_or(0, |end_us| context.now_us.saturating_sub(end_us));
         let is_stalled = self.timers.is_view_stalled(context);
         if context.is_leader() {
-            return (!context.can_lead || context.is_slow_leader || leading_us > term_us || is_stalled)
+            return (!context.can_lead || context.is_slow_leader || overtime_us > 0 || is_stalled)
                 .then_some(ComplaintCause::Resignation);
         }
         if !context.is_following {
@@ -501,7 +518,7 @@ impl Pacemaker {
             (expiry.has_overdue_commit, ComplaintCause::OverdueCommit),
             (expiry.has_overdue_work, ComplaintCause::OverdueWork),
             (self.view.has_invalid_proposal, ComplaintCause::InvalidBlock),
-            (leading_us > term_us + timeout_us, ComplaintCause::EndOfTerm),
+            (overtime_us > timeout_us, ComplaintCause::EndOfTerm),
             (leaders.is_suspected(context.leader, timeout_us), ComplaintCause::SuspectedLeader),
             (self.silence.is_leader_reported(context), ComplaintCause::SilentLeader),
         ];

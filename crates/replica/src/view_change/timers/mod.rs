@@ -99,6 +99,11 @@ impl ViewTimers {
         }
     }
 
+    pub fn is_committing_quickly(&self) -> bool {
+        self.quick_commit_us.is_some()
+            && self.commit_backoff.get_factor() * self.work_backoff.get_factor() == 1
+    }
+
     pub fn is_awaiting_commit(&self) -> bool {
         self.waiting_since_us.is_some()
     }
