@@ -129,8 +129,12 @@ fn commit_batches(
 
 /// Starts `NODE`, and returns the time until it holds every entry and is past its recovery.
 fn measure_catch_up(cluster: &mut Cluster, timeout_us: u64) -> Result<u64, Violation> {
-    let start_us = cluster.get_time_us();
     cluster.start_node(NODE)?;
+    measure_remaining_catch_up(cluster, timeout_us)
+}
+
+fn measure_remaining_catch_up(cluster: &mut Cluster, timeout_us: u64) -> Result<u64, Violation> {
+    let start_us = cluster.get_time_us();
     while !matches!(cluster.get_status(NODE).phase, NodePhase::Fenced | NodePhase::Voting) {
         assert!(cluster.get_time_us() < start_us + timeout_us, "{}", cluster.describe_status(NODE));
         cluster.run_for(5 * MILLISECOND_US)?;
@@ -268,21 +272,43 @@ fn a_slow_link_is_kept_busy_and_carries_few_bytes_twice() -> TestResult {
 
 #[test]
 fn catch_up_is_as_fast_if_the_peers_use_smaller_blocks() -> TestResult {
+    // The simulator reports one crash in four up to 300 ms late, and delays the next connection as long.
+    compare_catch_up_with_smaller_blocks(|cluster, timeout_us| {
+        cluster.run_for(SECOND_US)?;
+        measure_catch_up(cluster, timeout_us)
+    })
+}
+
+#[test]
+fn catch_up_after_an_immediate_restart_is_as_fast_if_the_peers_use_smaller_blocks() -> TestResult {
+    compare_catch_up_with_smaller_blocks(|cluster, timeout_us| {
+        let peer_counts = [0, 1, 2, 3].map(|peer| {
+            cluster.count_messages(move |envelope| (envelope.sender, envelope.recipient) == (NODE, peer))
+        });
+        cluster.start_node(NODE)?;
+        cluster.wait_until("the node has connected to all peers", |_| {
+            peer_counts.iter().filter(|count| count.get() > 0).count() == 3
+        })?;
+        measure_remaining_catch_up(cluster, timeout_us)
+    })
+}
+
+/// `restart_node` returns the time of the catch-up, which must be within its second argument.
+fn compare_catch_up_with_smaller_blocks(
+    restart_node: fn(&mut Cluster, u64) -> Result<u64, Violation>,
+) -> TestResult {
     let mut config = build_config(4, 1);
     let own_settings = config.settings.clone();
     config.settings.target_block_bytes = 4 << 10;
     let mut cluster = Cluster::new(config, 1);
     cluster.start_and_settle()?;
     commit_batches(&mut cluster, 200, 40)?;
-    // The simulator reports one crash in four up to 300 ms late, and delays the next connection as long.
     cluster.break_disk(NODE, DiskFault::Empty);
-    cluster.run_for(SECOND_US)?;
-    let equal_us = measure_catch_up(&mut cluster, 5 * SECOND_US)?;
+    let equal_us = restart_node(&mut cluster, 5 * SECOND_US)?;
     cluster.settle()?;
     cluster.break_disk(NODE, DiskFault::Empty);
-    cluster.run_for(SECOND_US)?;
     cluster.set_settings(NODE, own_settings);
-    measure_catch_up(&mut cluster, equal_us + 10 * MILLISECOND_US).map(drop)
+    restart_node(&mut cluster, equal_us + 10 * MILLISECOND_US).map(drop)
 }
 
 #[test]

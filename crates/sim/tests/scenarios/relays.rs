@@ -55,20 +55,32 @@ fn a_batch_takes_four_hops_between_sites() {
     assert!(report.total.latencies.p50_us < 6 * HOP_US, "{report}");
 }
 
-/// A round of pings takes over 3 s, and the first ones wait behind each other.
-#[test]
-fn groups_follow_the_sites_two_seconds_after_a_start() {
-    let packet_cost = Some(PacketCost { packet_ns: 150_000, byte_ns: 8 });
+/// Returns the proposals that relays have sent within their sites, and to other ones.
+fn count_relayed_proposals(packet_ns: u64) -> [usize; 2] {
+    let packet_cost = Some(PacketCost { packet_ns, byte_ns: 8 });
     let options = LoadOptions { packet_cost, batches_per_s: 5, ..build_options(66, 1) };
     let mut cluster = start_cluster(&options);
-    let [near_count, far_count] = [true, false].map(|is_near| {
+    let counts = [true, false].map(|is_near| {
         cluster.count_messages(move |envelope| {
             matches!(envelope.message, Message::Proposal(_))
                 && (envelope.sender % SITE_COUNT == envelope.recipient % SITE_COUNT) == is_near
         })
     });
     check_load(&mut cluster, &options, 200, "no fault");
-    assert!(5 * far_count.get() < near_count.get(), "{near_count:?} {far_count:?}");
+    counts.map(|count| count.get())
+}
+
+#[test]
+fn groups_follow_the_sites_two_seconds_after_a_start() {
+    let [near_count, far_count] = count_relayed_proposals(100_000);
+    assert!(near_count > 0 && far_count == 0, "{near_count} {far_count}");
+}
+
+/// A round of pings takes over 3 s, and the first ones wait behind each other.
+#[test]
+fn most_groups_follow_the_sites_two_seconds_after_a_start_with_slow_packets() {
+    let [near_count, far_count] = count_relayed_proposals(150_000);
+    assert!(5 * far_count < near_count, "{near_count} {far_count}");
 }
 
 #[test]
