@@ -41,6 +41,7 @@ impl Outbox {
     /// Runs before each review. No carrier is to blame for an outage, or for a pause of this node.
     /// Returns true after such a pause.
     pub fn excuse_outage(&mut self, is_view_stalled: bool, now_us: u64) -> bool {
+        self.outage_allowance.record_activity(now_us);
         let has_paused = now_us >= self.backlog_reviewed_us + MIN_OUTAGE_US;
         let is_stopped = is_view_stalled && now_us >= self.last_commit_us + MAX_COMMIT_GAP_US;
         if self.has_lanes && (is_stopped || has_paused) {
