@@ -3,14 +3,60 @@
 use std::ops::RangeInclusive;
 
 use jiff::tz::{Offset, TimeZone};
+use meridel_types::BankId;
 
 use crate::{BusinessTimeZone, Directory, ParseOptions, Reason, Rejection, SettlementWindow};
 
 /// The countries and territories of ISO 3166 in which every day begins after that of UTC.
 const WESTERN_COUNTRIES: &str = "AG AI AR AS AW BB BL BM BO BQ BR BS BZ CA CK CL CO CR CU CV CW DM DO EC FK GD GF \
     GL GP GS GT GY HN HT JM KN KY LC MF MQ MS MX NI NU PA PE PF PM PN PR PY SR SV SX TC TT US UY VC VE VG VI";
+/// A zone with the rules of the easternmost one of each country in which a day can end before that of UTC.
+const EASTERN_COUNTRIES: [(&str, &str); 29] = [
+    ("Europe/London", "FO GB GG IE IM JE PT"),
+    ("Africa/Casablanca", "EH MA"),
+    ("Africa/Lagos", "AO BJ CF CG CM DZ GA GQ NE NG TD TN"),
+    (
+        "Europe/Berlin",
+        "AD AL AT BA BE CH CZ DE DK ES FR GI HR HU IT LI LU MC ME MK MT NL NO PL RS SE SI SJ SK SM VA XK",
+    ),
+    ("Africa/Johannesburg", "BI BW CD LS LY MW MZ NA RW SD SS SZ ZA ZM ZW"),
+    ("Africa/Cairo", "EG"),
+    ("Europe/Athens", "AX BG CY EE FI GR LB LT LV MD RO UA"),
+    ("Asia/Gaza", "PS"),
+    ("Asia/Jerusalem", "IL"),
+    ("Asia/Riyadh", "BH BY DJ ER ET IQ JO KE KM KW MG QA SA SO SY TR TZ UG YE YT"),
+    ("Asia/Tehran", "IR"),
+    ("Asia/Dubai", "AE AM AZ GE MU OM RE SC"),
+    ("Asia/Kabul", "AF"),
+    ("Asia/Karachi", "KZ MV PK TF TJ TM UZ"),
+    ("Asia/Kolkata", "IN LK"),
+    ("Asia/Kathmandu", "NP"),
+    ("Asia/Dhaka", "BD BT IO KG"),
+    ("Asia/Yangon", "CC MM"),
+    ("Asia/Bangkok", "CX KH LA TH VN"),
+    ("Asia/Singapore", "BN CN HK MN MO MY PH SG TW"),
+    ("Asia/Tokyo", "ID JP KP KR PW TL"),
+    ("Pacific/Guam", "GU MP"),
+    ("Australia/Lord_Howe", "AU"),
+    ("Pacific/Noumea", "FM NC PG SB VU"),
+    ("Pacific/Norfolk", "NF"),
+    ("Pacific/Fiji", "FJ MH NR RU TV UM WF"),
+    ("Pacific/Apia", "TK TO WS"),
+    ("Pacific/Chatham", "NZ"),
+    ("Pacific/Kiritimati", "KI"),
+];
 /// No bank's day begins later.
 const WESTERNMOST_BANK_OFFSET: Offset = Offset::constant(-11);
+
+/// Returns the zone of the country of `bank` that can be furthest from UTC.
+fn find_country_zone(bank: BankId) -> Option<BusinessTimeZone> {
+    let has_country =
+        |codes: &str| codes.split(' ').any(|code| bank.as_bytes().get(4..6) == Some(code.as_bytes()));
+    if has_country(WESTERN_COUNTRIES) {
+        return Some(BusinessTimeZone(TimeZone::fixed(WESTERNMOST_BANK_OFFSET)));
+    }
+    EASTERN_COUNTRIES.iter().find(|(_, codes)| has_country(codes))?.0.parse().ok()
+}
 
 /// The settlement window of a file in each zone that may be its bank's, with the evidence for that zone.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -27,16 +73,10 @@ impl ZoneReadings {
         if options.business_time_zone.is_configured() {
             return Self::default();
         }
-        let is_western = directory.get_own_bank().is_some_and(|bank| {
-            WESTERN_COUNTRIES.split(' ').any(|code| bank.as_bytes().get(4..6) == Some(code.as_bytes()))
-        });
         let zones = [
             ("the offset of CreDtTm", creation_zone),
             ("this host's time zone", options.host_time_zone.clone()),
-            (
-                "the country of the bank's BIC",
-                is_western.then(|| BusinessTimeZone(TimeZone::fixed(WESTERNMOST_BANK_OFFSET))),
-            ),
+            ("the country of the bank's BIC", directory.get_own_bank().and_then(find_country_zone)),
         ];
         let read = |(evidence, zone): (_, Option<BusinessTimeZone>)| {
             let window = read_window(&zone?)?;
@@ -60,5 +100,20 @@ impl ZoneReadings {
                  client.toml, if only to UTC"
             )))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_listed_country_has_a_known_zone() {
+        for (name, codes) in EASTERN_COUNTRIES {
+            for code in codes.split(' ') {
+                let zone = find_country_zone(format!("AAAA{code}22").parse().unwrap());
+                assert_eq!(zone.map(|zone| zone.to_string()).as_deref(), Some(name), "{code}");
+            }
+        }
     }
 }

@@ -69,6 +69,9 @@ fn value_date_needs_a_zone_if_the_host_or_the_bic_gives_it_another_answer() {
         ("AAAADEFF", Some("America/New_York"), None, [true, true, false, false, true, false]),
         ("AAAAUS33", None, None, [true, true, false, false, true, false]),
         ("AAAAJPJT", Some("Asia/Tokyo"), None, [false, false, false, true, false, false]),
+        ("AAAAJPJT", Some("UTC"), None, [false, false, false, true, false, false]),
+        ("AAAANZ22", None, None, [false, false, true, true, false, false]),
+        ("AAAAJPJT", Some("UTC"), Some("UTC"), [false; 6]),
         ("AAAAUS33", Some("America/New_York"), Some("UTC"), [false; 6]),
     ] {
         let options = ParseOptions {
@@ -83,19 +86,4 @@ fn value_date_needs_a_zone_if_the_host_or_the_bic_gives_it_another_answer() {
         };
         assert_eq!([-12, 1, 12, 20, 25, 36].map(is_refused), expected, "{signer} {host_zone:?}");
     }
-}
-
-#[test]
-fn known_issue_an_eastern_bank_without_a_zone_settles_after_its_value_date() {
-    let date: Date = "2027-01-08".parse().unwrap();
-    let file = format!("creditor,currency,amount,batch_id,date,value_date\nB002ZZT0,EUR,1,a,{date},{date}\n");
-    let options = ParseOptions { host_time_zone: Some("UTC".parse().unwrap()), ..ParseOptions::default() };
-    let file = parse_payment_file(file.as_bytes(), &options, &build_directory("AAAAJPJT")).unwrap();
-    // 05:00 of the next day in Tokyo.
-    let time_ms = date.get_start_ms() + 20 * (DAY_MS / 24);
-    assert!(
-        time_ms <= file.window.get_latest_ms()
-            && file.zone_readings.check_window(&file.window, time_ms).is_ok(),
-        "the known issue is fixed if the file is refused"
-    );
 }
