@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use meridel_iso20022::{FileTransfer, PaymentFile, Reason, Rejection};
-use meridel_types::{BankId, Batch, BatchStatus, Cancellation, Genesis, Hash, TradeTerms, Transfer};
+use meridel_types::{
+    BankId, Batch, BatchStatus, Cancellation, Genesis, Hash, TradeTerms, Transfer, normalize_batch_id,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -108,11 +110,14 @@ impl Driver {
             let read = self.read_ledger().await?;
             self.journal.index_history(read.ledger).await?;
             let positions = self.journal.list_waiting_positions(batch_id.into()).await?;
+            // No transfer expires in a halt, so one can wait for longer than the index keeps its batch.
+            if let Some(halt) = read.halt
+                && (!positions.is_empty() || self.has_waiting_transfer(batch_id).await?)
+            {
+                bail!(HaltError(halt));
+            }
             if positions.is_empty() {
                 break;
-            }
-            if let Some(halt) = read.halt {
-                bail!(HaltError(halt));
             }
             // The first scan may be long, so `timeout` counts from its end.
             if Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + timeout) {
@@ -135,6 +140,11 @@ impl Driver {
             }
         }
         self.fetch_status(cancelled_position).await.map(Some)
+    }
+
+    async fn has_waiting_transfer(&self, batch_id: &str) -> Result<bool> {
+        let queue = self.client.read_queue(self.client.get_bank()).await?.queue;
+        Ok(queue.iter().any(|queued| normalize_batch_id(&queued.batch_id) == normalize_batch_id(batch_id)))
     }
 
     /// Returns the batch that cancels the transfers of `position`, and also their copies that a library may sign.

@@ -55,7 +55,9 @@ pub(super) async fn cancel_payment(
         stored.payment.batch.can_wait()
             && stored.result.as_ref().is_none_or(|result| result.has_queued_transfer())
     });
+    // In a halt, only the ledger knows a waiting batch that is older than the index.
     if !can_wait
+        && !submitter.reader.is_halted()
         && driver.journal.list_waiting_positions(batch_id.into()).await?.is_empty()
         && driver.journal.list_positions_since_cancellation(batch_id.into()).await?.is_empty()
     {

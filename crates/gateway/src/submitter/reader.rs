@@ -86,7 +86,7 @@ impl LedgerReader {
         Arc::clone(&self.payment_key.borrow())
     }
 
-    pub(super) fn is_halted(&self) -> bool {
+    pub fn is_halted(&self) -> bool {
         self.is_halted.load(Ordering::Relaxed)
     }
 

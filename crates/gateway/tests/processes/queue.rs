@@ -529,6 +529,19 @@ fn new_journal_finds_the_expiry_of_a_transfer_that_was_queued_before_an_old_rese
 }
 
 #[apply(register_test!)]
+fn transfer_that_outlasts_the_index_in_a_halt_is_not_called_ended() {
+    let mut cluster = Cluster::start_at_noon();
+    let batch = cluster.build_batch("waiting", &[(1, 2 * OPENING_BALANCE as u64)]);
+    cluster.submit_batch(Batch { queue: Some(Priority::Normal), ..batch });
+    cluster.start_halt();
+    cluster.advance_clock(100 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| gateway.get_path("/healthz").status == 200);
+    assert_eq!(gateway.confirm_withdrawal("other"), 404);
+    assert_eq!(gateway.withdraw_payment("waiting").status, 503);
+}
+
+#[apply(register_test!)]
 fn library_follows_and_cancels_its_waiting_transfers() {
     let cluster = start_unfunded();
     let batch =
