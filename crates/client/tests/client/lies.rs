@@ -166,6 +166,38 @@ async fn false_reads_are_refused() {
 }
 
 #[tokio::test]
+async fn false_queues_are_refused() {
+    let lies: [fn(&mut Option<Vec<QueuedTransfer>>); 6] = [
+        |_| {},
+        |queue| *queue = None,
+        |queue| *queue = Some(Vec::new()),
+        |queue| _ = queue.as_mut().unwrap().pop(),
+        |queue| queue.as_mut().unwrap().reverse(),
+        |queue| queue.as_mut().unwrap()[0].outcome = Outcome::Cancelled,
+    ];
+    for (index, lie) in lies.into_iter().enumerate() {
+        let cluster = MockCluster::start(4).await;
+        let batch = TestConsortium::new(4, 1).build_batch(
+            0,
+            "waiting",
+            &[(1, 10 * TEST_BALANCE as u64), (2, 10 * TEST_BALANCE as u64)],
+        );
+        let client = cluster.build_client().without_failover();
+        let signed = client.sign_batch(Batch { queue: Some(Priority::Normal), ..batch }).unwrap();
+        client.submit_batch(&signed).await.unwrap();
+        cluster.set_lie(0, move |_, response| {
+            if let Response::Read(proof) = response {
+                lie(&mut proof.queue);
+            }
+        });
+        match client.read_queue(get_bank(0)).await {
+            result if index == 0 => assert_eq!(result.unwrap().queue.len(), 2),
+            result => _ = expect_invalid_answer(result),
+        }
+    }
+}
+
+#[tokio::test]
 async fn only_the_refusals_of_enough_current_voters_make_a_cancellation_final() {
     // The first banks are excluded, and a new client takes them for voters. Safety allows n - 2f - 1 liars.
     for (voter_count, admitted_count, excluded_count, refusal_count, expected) in [

@@ -82,6 +82,11 @@ impl<'a> Model<'a> {
         self.steps.iter().rfind(|step| step.size_before <= position).unwrap_or(&self.steps[0]).date
     }
 
+    /// What such a request was allowed is that release's mistake, even if its batch is ordered after the upgrade.
+    fn is_answered_by_old_release(&self, step: &Step) -> bool {
+        step.size_after < self.upgrade_position
+    }
+
     pub fn check_batches(&self) -> Vec<Violation> {
         let (stops, mut violations) = (self.list_stops(), Vec::new());
         for batch in &self.history.batches {
@@ -162,6 +167,7 @@ impl<'a> Model<'a> {
         let build_error =
             |rule, cause: &str| Err((rule, format!("comes from step {}, {cause}", source.index)));
         if source.request.sender == Sender::LimitedToken
+            && !self.is_answered_by_old_release(source.step)
             && source.content.transfers.iter().any(|transfer| transfer.amount > TOKEN_TRANSFER_LIMIT)
         {
             return build_error(Rule::TokenExceedsLimit, "whose token has a lower transfer_amount");

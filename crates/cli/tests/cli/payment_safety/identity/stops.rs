@@ -243,6 +243,15 @@ impl Model<'_> {
         let is_journal_replaced = self.steps.iter().any(|step| {
             step.replaces_journal(Host::First) && (stop.position..=batch.position).contains(&step.size_after)
         });
+        // The retry of a cancelled batch is answered as `withdrawn` too, and adds no record.
+        let repeats_old_cancellation = |other: &OrderedBatch| {
+            other.content.key == stop.candidates[0].key
+                && other.cancellation_position.is_some_and(|position| position < self.upgrade_position)
+        };
+        if matches!(stop.kind, StopKind::Refusal) && self.history.batches.iter().any(repeats_old_cancellation)
+        {
+            return batch.checked_size.is_some();
+        }
         stop.position >= self.upgrade_position
             || match stop.kind {
                 StopKind::Withdrawal(_) => !(lacks_terms && is_journal_replaced),
