@@ -21,5 +21,11 @@ so the copy could be empty, and a rename left the other program writing to an un
 **Cost.** Three syncs for each login to SoftHSM, and logins to one token wait for each other. A full volume now refuses a login that might have survived, and the token's directory must be writable if its file is.
 
 **Open.** Another program's login has no copy: `known_issue_the_login_of_another_program_empties_a_softhsm_token`. Neither has a token that SoftHSM's usual configuration paths do not lead to.
+The truncation is in SoftHSM, in a process that Meridel does not run. These were tried with SoftHSM 2.6.1, by a key import under a file size limit of 0:
+
+| Attempt | Result |
+|---|---|
+| `objectstore.backend = db` | Debian's build has no such backend. |
+| A read-only `token.object` | The token survives, and logins and imports work. It does not stop root, and `C_SetPIN` fails with `CKR_GENERAL_ERROR`. So the manual offers it, and no command changes the mode of a token that other programs may own. |
 
 **Tests.** `full_disk_or_kill_at_a_login_destroys_no_token` and `test_failed_write_at_a_login_destroys_no_token`, which both fail without the fix. A file size limit stands for the disk. No test cuts the power.

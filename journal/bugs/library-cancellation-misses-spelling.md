@@ -4,7 +4,7 @@
 
 **Cause.** Only a journal added a [cancellation](../cancellations.md) to the batch that names the position.
 
-**Fix.** Both libraries add it, from the receipt that they already have. The gateway uses the Rust library's function. The ledger could instead derive the record, which would also cover a library of 0.5.0,
+**Fix.** Both libraries add it, from the receipt that they already have. The gateway uses the Rust library's function. The ledger could instead derive the record, which would also cover the clients of 0.5.0,
 but its state has no hash of a waiting batch, and a batch that was queued under version 4 could not get one.
 
 **Cost.** One of the bank's listed records for each cancellation, and two for a leg.

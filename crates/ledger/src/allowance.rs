@@ -74,6 +74,25 @@ impl Usage {
         Err(ErrorCode::AllowanceExceeded.with(message))
     }
 
+    /// Leaves half of the day to the payment key, whatever the thief of a delegated key sends.
+    pub fn check_delegated_share(
+        &self,
+        batch: &SignedBatch,
+        daily_bytes: u64,
+        time_ms: u64,
+    ) -> Result<(), Error> {
+        let is_delegated =
+            batch.withdrawal.as_ref().is_some_and(|withdrawal| withdrawal.delegation.is_some());
+        if is_delegated && self.get_used_bytes(time_ms) >= daily_bytes.div_ceil(2) {
+            return Err(ErrorCode::AllowanceExceeded.with(format!(
+                "{} has used half of its daily allowance of {daily_bytes} bytes, which ends that of a \
+                 delegated key; sign the batch with the payment key",
+                batch.debtor
+            )));
+        }
+        Ok(())
+    }
+
     /// Only an entry is charged, and each needs new content under the bank's signature. So no replay counts.
     pub fn charge_batch(&mut self, batch: &SignedBatch, result: &BatchResult, time_ms: u64) {
         let (length, transfer_count) = (batch.get_encoded_length() as u64, batch.transfers.len() as u64);

@@ -44,25 +44,29 @@ fn a_used_allowance_refuses_one_bank_until_midnight_or_a_motion() {
 }
 
 #[test]
-#[should_panic(expected = "a key other than the payment key has used up the allowance")]
-fn known_issue_a_withdrawal_key_can_use_up_the_allowance() {
-    let mut fixture = Fixture::new(4, 1);
-    submit_payment(&mut fixture, 0, 1).unwrap();
-    let length = get_used_bytes(&fixture)[0];
-    set_allowance(&mut fixture, Some(0), 2 * length);
-    let (batch, withdrawal_key) = (fixture.build_batch(0, "W/1", &[]), SecretKey::from_seed([7; 32]));
-    let key = withdrawal_key.get_public_key();
-    let digest = compute_delegation_digest(batch.chain_id, batch.debtor, key, batch.date);
-    let signature = fixture.consortium.secrets[0].payment_key.sign(&digest);
-    let delegation = Some(Box::new(Delegation { key, last_date: batch.date, signature }));
-    let withdrawal = Some(Withdrawal { min_ledger_size: 0, message: vec![1; 100], delegation });
-    fixture.apply_batch(Batch { withdrawal, ..batch }.sign(&withdrawal_key)).unwrap();
-    if let Err(Unorderable::Invalid(error)) = submit_payment(&mut fixture, 0, 1) {
-        assert_ne!(
-            error.code,
-            ErrorCode::AllowanceExceeded,
-            "a key other than the payment key has used up the allowance"
-        );
+fn a_withdrawal_key_leaves_half_of_the_allowance_from_version_5() {
+    const DAILY_BYTES: u64 = 20_000;
+    for (version, min_used_bytes) in [(4, DAILY_BYTES), (5, DAILY_BYTES / 2)] {
+        let (mut fixture, secret) = (Fixture::with_rules(4, 1, version), SecretKey::from_seed([7; 32]));
+        set_allowance(&mut fixture, Some(0), DAILY_BYTES);
+        let build_withdrawal = |fixture: &Fixture, is_delegated: bool| {
+            let batch = fixture.build_batch(0, &format!("W/{}", fixture.ledger.get_size()), &[]);
+            let (key, payment_key) = (secret.get_public_key(), &fixture.consortium.secrets[0].payment_key);
+            let signature =
+                payment_key.sign(&compute_delegation_digest(batch.chain_id, batch.debtor, key, batch.date));
+            let delegation =
+                is_delegated.then(|| Box::new(Delegation { key, last_date: batch.date, signature }));
+            let withdrawal = Some(Withdrawal { min_ledger_size: 0, message: vec![1; 100], delegation });
+            Batch { withdrawal, ..batch }.sign(if is_delegated { &secret } else { payment_key })
+        };
+        let refusal = std::iter::repeat_with(|| fixture.apply_batch(build_withdrawal(&fixture, true)))
+            .find(Result::is_err);
+        assert_eq!(get_error_code(refusal.unwrap()), ErrorCode::AllowanceExceeded);
+        assert!((min_used_bytes..min_used_bytes + 1000).contains(&get_used_bytes(&fixture)[0]));
+        assert_eq!(submit_payment(&mut fixture, 0, 1).is_ok(), version == 5);
+        assert_eq!(fixture.apply_batch(build_withdrawal(&fixture, false)).is_ok(), version == 5);
+        fixture.time_ms += DAY_MS;
+        fixture.apply_batch(build_withdrawal(&fixture, true)).unwrap();
     }
 }
 

@@ -46,10 +46,21 @@ impl Allowances {
         self.daily_bytes.insert(bank, daily_bytes);
     }
 
-    pub fn is_used_up(&self, bank: BankId, time_ms: u64) -> bool {
+    fn get_usage(&self, bank: BankId) -> (Usage, u64) {
         let daily_bytes = self.daily_bytes.get(&Some(bank)).or(self.daily_bytes.get(&None));
-        let daily_bytes = daily_bytes.copied().unwrap_or(INITIAL_DAILY_BYTES);
-        let usage = self.usages.get(&bank).copied().unwrap_or_default();
+        (
+            self.usages.get(&bank).copied().unwrap_or_default(),
+            daily_bytes.copied().unwrap_or(INITIAL_DAILY_BYTES),
+        )
+    }
+
+    pub fn is_half_used(&self, bank: BankId, time_ms: u64) -> bool {
+        let (usage, daily_bytes) = self.get_usage(bank);
+        2 * u128::from(usage.all.get_count(time_ms / DAY_MS)) >= u128::from(daily_bytes)
+    }
+
+    pub fn is_used_up(&self, bank: BankId, time_ms: u64) -> bool {
+        let (usage, daily_bytes) = self.get_usage(bank);
         usage.all.get_count(time_ms / DAY_MS) >= daily_bytes
             || usage.unsettled.get_count(time_ms / MINUTE_MS) >= (daily_bytes / UNSETTLED_DIVISOR).max(1)
     }

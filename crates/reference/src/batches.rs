@@ -175,7 +175,10 @@ impl Reference {
 
     fn apply_conditions(&mut self, batch: &SignedBatch, result: &BatchResult, findings: &mut Findings) {
         let (position, debtor, time_ms) = (self.size, batch.debtor, self.time_ms);
-        let is_allowed = !self.is_allowance_used_up(debtor, time_ms);
+        let is_limited = self.get_rule_set().limits_delegated_bytes
+            && batch.withdrawal.as_ref().is_some_and(|withdrawal| withdrawal.delegation.is_some());
+        let is_allowed = !(self.is_allowance_used_up(debtor, time_ms)
+            || (is_limited && self.allowances.is_half_used(debtor, time_ms)));
         require!(findings, is_allowed, Admission, "position {position} exceeds the allowance of {debtor}");
         self.allowances.charge_batch(batch, result, time_ms);
         findings.record_if(self.is_allowance_used_up(debtor, time_ms), Event::AllowanceUsedUp);

@@ -475,6 +475,27 @@ fn an_expired_withdrawal_uses_none_of_the_allowance_for_unsettled_transfers() {
 }
 
 #[test]
+fn a_delegated_key_has_half_of_the_allowance_from_version_5() {
+    for (version, daily_bytes, expected) in [(5, 400, &[Rule::Admission][..]), (5, 1000, &[]), (4, 400, &[])]
+    {
+        let mut history = History::new(version);
+        assert_eq!(history.pass(MotionAction::ChangeAllowance { bank: None, daily_bytes }), []);
+        let [first, second] = ["W/1", "W/2"].map(|batch_id| {
+            let (batch, secret) =
+                (history.consortium.build_batch(0, batch_id, &[]), SecretKey::from_seed([7; 32]));
+            let (key, last_date) = (secret.get_public_key(), batch.date);
+            let digest = compute_delegation_digest(batch.chain_id, batch.debtor, key, last_date);
+            let signature = history.consortium.secrets[0].payment_key.sign(&digest);
+            let delegation = Some(Box::new(Delegation { key, last_date, signature }));
+            let withdrawal = Some(Withdrawal { min_ledger_size: 0, message: Vec::new(), delegation });
+            let batch = Batch { withdrawal, ..batch }.sign(&secret);
+            history.append(EntryBody::Batch { batch, result: BatchResult::Executed(Vec::new()) })
+        });
+        assert_eq!((first, &second[..]), (Vec::new(), expected), "{daily_bytes} bytes under rules {version}");
+    }
+}
+
+#[test]
 fn a_history_check_covers_other_spellings_from_version_5() {
     for (version, batch_id, ledger_size, expected) in
         [(5, "042", 0, &[Rule::ExactlyOnce][..]), (5, "042", 1, &[]), (5, "043", 0, &[]), (4, "042", 0, &[])]

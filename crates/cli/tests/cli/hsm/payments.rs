@@ -29,6 +29,28 @@ fn payment_that_the_hsm_has_not_signed_can_be_withdrawn() {
 }
 
 #[test]
+fn payment_key_signs_a_withdrawal_past_half_of_the_allowance() {
+    let mut consortium = HsmConsortium::create(4);
+    (1..4).for_each(|index| consortium.start_node(index));
+    let (workspace, gateway) = (&consortium.workspace, consortium.start_gateway());
+    wait_until(|| gateway.post_payment("first", 5000) == "settled");
+    workspace.pass_motion("change-allowance 1");
+    let rows = format!("B002ZZT0,EUR,0.01,{}\n", "r".repeat(140)).repeat(4000);
+    workspace.write_file("large.csv", format!("creditor,currency,amount,reference\n{rows}"));
+    workspace.run_json(&format!(
+        "submit large.csv {} --batch-id large --date {}",
+        get_config(0),
+        workspace.date
+    ));
+    workspace.write_file("fault", "removed");
+    consortium.wait_for_log("gateway.log", "the HSM is unavailable");
+    assert_eq!(gateway.post_payment("stuck", 0), "pending");
+    gateway.withdraw_payment("stuck");
+    workspace.write_file("fault", "");
+    wait_until(|| gateway.withdraw_payment("stuck"));
+}
+
+#[test]
 fn waiting_transfer_is_cancelled_only_with_the_hsm() {
     let mut consortium = HsmConsortium::create(4);
     (1..4).for_each(|index| consortium.start_node(index));
