@@ -43,6 +43,7 @@ Each file records one design decision: the problem, every option with its number
 - [The highest rate on one machine](throughput.md)
 - [31 to 1,000 voters on separate machines](scale.md)
 - [Where the time goes on 31 machines](where-time-goes.md)
+- [The speed of three releases side by side](speed-of-releases.md)
 - [The node's stages](node-stages.md)
 - [Execution as jobs, and the cost of each batch](execution-jobs.md)
 - [Windows that follow the load](windows-follow-load.md)
