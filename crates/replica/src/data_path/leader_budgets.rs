@@ -4,8 +4,6 @@
 use crate::data_path::timing::Timing;
 
 pub(crate) const MIN_BLOCK_BYTES: u64 = 8 << 10;
-/// A block exceeds its budget by its last batch.
-const SMALL_BLOCK_BYTES: u64 = MIN_BLOCK_BYTES + (1 << 10);
 /// The next leader knows nothing about its link, so a failed view leads back here.
 const INITIAL_BLOCK_BYTES: u64 = 16 << 10;
 const MAX_BLOCK_BYTES: u64 = 4 << 20;
@@ -34,8 +32,6 @@ pub(crate) struct BlockBudget {
     byte_count: u64,
     /// The part of a wait that no smaller block removes.
     min_wait_us: u64,
-    /// The same on busy processors: the wait of the last small block without overlap, or a shorter one since.
-    fixed_wait_us: u64,
     /// 0 until the view's first certificate.
     last_wait_us: u64,
     last_block_bytes: u64,
@@ -43,6 +39,8 @@ pub(crate) struct BlockBudget {
     depth: u64,
     /// Busy processors delay pings too.
     min_distance_us: u64,
+    /// The greatest depth that the distance has justified for the wait of any block. A load lengthens both.
+    explained_depth: Option<u64>,
     /// The height of the block whose commit votes are being timed, and the time of its prepare certificate.
     timed_block: Option<(u64, u64)>,
     /// The last such time. That phase carries no payload, so only processors or queues make it exceed the distance.
@@ -54,15 +52,20 @@ impl Default for BlockBudget {
         Self {
             byte_count: INITIAL_BLOCK_BYTES,
             min_wait_us: u64::MAX,
-            fixed_wait_us: 0,
             last_wait_us: 0,
             last_block_bytes: 0,
             depth: 1,
             min_distance_us: u64::MAX,
+            explained_depth: None,
             timed_block: None,
             commit_phase_us: None,
         }
     }
+}
+
+/// Returns how many blocks may overlap if a phase of votes takes `phase_us`, of which `distance_us` is distance.
+fn compute_depth(distance_us: u64, phase_us: u64) -> u64 {
+    2 * MAX_DEPTH * distance_us / phase_us.max(1)
 }
 
 impl BlockBudget {
@@ -84,10 +87,11 @@ impl BlockBudget {
     /// block delays the others, and so shrinks the budget or ends the view.
     pub fn compute_max_depth(&self, distance_us: u64, now_us: u64) -> u64 {
         let open_us = self.timed_block.map_or(0, |(_, prepared_us)| now_us - prepared_us);
-        let phase_us = self.commit_phase_us.unwrap_or(self.last_wait_us).max(open_us).max(1);
+        let phase_us = self.commit_phase_us.unwrap_or(0).max(open_us);
+        let depth = compute_depth(distance_us, phase_us).min(self.explained_depth.unwrap_or(MAX_DEPTH));
         // Distant voters have processors of their own, which two blocks keep busy.
         let is_distant = self.min_distance_us / 2 >= self.min_wait_us / 3;
-        (2 * MAX_DEPTH * distance_us / phase_us).clamp(1 + u64::from(is_distant), MAX_DEPTH)
+        depth.clamp(1 + u64::from(is_distant), MAX_DEPTH)
     }
 
     /// Returns the time that a block of `block_bytes` takes to be prepared if bytes are the bottleneck.
@@ -108,22 +112,21 @@ impl BlockBudget {
         (self.last_block_bytes, self.last_wait_us) = (block_bytes, wait_us);
         self.min_wait_us = self.min_wait_us.min(wait_us);
         self.min_distance_us = self.min_distance_us.min(distance_us);
+        self.explained_depth = self.explained_depth.max(Some(compute_depth(distance_us, wait_us)));
         let max_depth = self.compute_max_depth(distance_us, now_us);
         self.timed_block.get_or_insert((block.height, now_us));
-        self.fixed_wait_us = match block_bytes <= SMALL_BLOCK_BYTES {
-            _ if max_depth > 1 => 0,
-            true => wait_us,
-            false => self.fixed_wait_us.min(wait_us),
-        };
+        // On a slow link even the bytes of a small block explain its wait, so only the commit phase shows the rest.
+        let fixed_wait_us = self.commit_phase_us.filter(|_| max_depth == 1).unwrap_or(0).min(wait_us);
         // A batch takes three block times, which must be within the target of `HandoffWindow`. But half of each
         // wait must serve the payload, as far as the commit timer allows.
         let target_us = (timeout_us * 3 / 5)
             .max(self.min_wait_us * 5 / 4)
-            .max((2 * self.fixed_wait_us).min(timeout_us * backoff_factor * 9 / 10));
+            .max((2 * fixed_wait_us).min(timeout_us * backoff_factor * 9 / 10));
         let is_timely = wait_us <= target_us;
         self.depth = max_depth.min(self.depth + u64::from(is_timely && 2 * block_bytes >= budget_bytes));
         // With overlap, the depth grows too.
-        let growth_factor = if block.is_own && max_depth == 1 { 4 } else { 2 };
+        let has_headroom = block.is_own && max_depth == 1 && 4 * wait_us <= target_us;
+        let growth_factor = if has_headroom { 4 } else { 2 };
         let fitting_bytes = (block_bytes * target_us / wait_us).min(growth_factor * block_bytes);
         let byte_count = match is_timely {
             true => budget_bytes.max(fitting_bytes),
@@ -180,13 +183,15 @@ impl HandoffWindow {
     }
 
     /// Runs when a view has ended with old work of this origin, because all origins now send at once.
-    /// Together they may still send one initial window, and each its `proven_bytes`.
-    /// If `is_ledger_running`, the work has waited in a queue, and any more would do so again.
+    /// Each may still send its `proven_bytes`, and together they may send one initial window.
+    /// But if `is_ledger_running`, the work has waited in a queue, and any more than the former would do so again.
     pub fn record_stall(&mut self, origin_count: usize, proven_bytes: u64, is_ledger_running: bool) {
-        let share_bytes = MIN_WINDOW_BYTES.max(INITIAL_WINDOW_BYTES / origin_count.max(1) as u64);
-        let unproven_bytes =
-            if is_ledger_running { 0 } else { self.byte_count.min(INITIAL_WINDOW_BYTES) / 4 };
-        self.byte_count = self.byte_count.min(share_bytes.max(unproven_bytes).max(proven_bytes));
+        let share_bytes = INITIAL_WINDOW_BYTES / origin_count.max(1) as u64;
+        let unproven_bytes = match is_ledger_running {
+            true => 0,
+            false => share_bytes.max(self.byte_count.min(INITIAL_WINDOW_BYTES) / 4),
+        };
+        self.byte_count = self.byte_count.min(MIN_WINDOW_BYTES.max(unproven_bytes).max(proven_bytes));
     }
 }
 
@@ -219,6 +224,7 @@ mod tests {
         for (distance_us, block_bytes, wait_us, expected) in [
             (0, 1_000, 40_000, INITIAL_BLOCK_BYTES),
             (0, 16_000, 20_000, 64_000),
+            (0, 16_000, 40_000, 32_000),
             (30_000, 16_000, 40_000, 32_000),
             (0, 16_000, 80_000, 20_000),
             (0, 16_000, 160_000, 10_000),
@@ -267,9 +273,39 @@ mod tests {
     }
 
     #[test]
+    fn the_bytes_of_a_small_block_on_a_slow_link_do_not_raise_the_target() {
+        // The link carries 80 kB/s, so the target of 102 ms allows only the least size.
+        let (mut budget, timing) = (BlockBudget::default(), build_timing(0, 170_000));
+        record_block(&mut budget, 0, [12_000; 2], timing);
+        for _ in 0..8 {
+            record_block(&mut budget, MIN_BLOCK_BYTES, [110_000, 12_000], timing);
+        }
+        assert_eq!(budget.get_byte_count(1), MIN_BLOCK_BYTES);
+    }
+
+    #[test]
+    fn blocks_overlap_only_as_far_as_distance_explains_their_wait() {
+        // The distance before a load and under it, and the expected depth. Busy processors delay pings too.
+        for (idle_distance_us, distance_us, expected) in
+            [(500, 18_000, 1), (500, 500, 1), (18_000, 18_000, 4)]
+        {
+            let build_block =
+                |byte_count, wait_us| PreparedBlock { height: 1, byte_count, wait_us, is_own: true };
+            let mut budget = BlockBudget::default();
+            budget.record_prepared_block(build_block(0, 36_000), 1, &build_timing(idle_distance_us, 450_000));
+            for round in 1..=8 {
+                let block = build_block(budget.get_byte_count(1), 150_000);
+                budget.record_prepared_block(block, 1, &build_timing(distance_us, 450_000));
+                assert_eq!(budget.get_depth(), expected.min(round + 1), "{distance_us} us: {budget:?}");
+            }
+        }
+    }
+
+    #[test]
     fn blocks_overlap_only_as_far_as_distance_explains_their_commit_phase() {
         // The distance before a load and under it, the commit phase, and the expected depth. Busy processors delay pings too.
         for (idle_distance_us, distance_us, commit_us, expected) in [
+            (500, 18_000, 36_000, 1),
             (500, 18_000, 150_000, 1),
             (500, 500, 36_000, 1),
             (18_000, 18_000, 36_000, 4),
@@ -325,6 +361,15 @@ mod tests {
             let mut window = HandoffWindow::default();
             window.record_stall(151, proven_bytes, is_ledger_running);
             assert_eq!(window.get_byte_count(), expected, "{proven_bytes} {is_ledger_running}");
+        }
+    }
+
+    #[test]
+    fn only_an_outage_leaves_few_origins_their_share_of_the_initial_window() {
+        for (is_ledger_running, expected) in [(false, INITIAL_WINDOW_BYTES / 2), (true, 3_000)] {
+            let mut window = HandoffWindow::default();
+            window.record_stall(2, 3_000, is_ledger_running);
+            assert_eq!(window.get_byte_count(), expected, "{is_ledger_running}");
         }
     }
 
