@@ -1,4 +1,4 @@
-# Open: without lanes, a faulty leader holds up an observer's large batches for its term
+# Without lanes, a faulty leader held up an observer's large batches for its term
 
 **Found** by the campaign, in seeds 224250 and 486279.
 
@@ -17,4 +17,11 @@ I did not find the cause of the last figure. The bug needs a fault and the regre
 
 **Rejected.** A handover budget that all such members share: a hostile one could spend it, and would end views of correct leaders.
 
-**Test.** `known_issue_an_observers_large_batch_waits_a_term_for_a_censoring_leader` is expected to fail.
+**Fix.** The member sends one voter only the hash. That voter downloads the batch on credit, checks it, and puts it into its own outbox, within the limits for another bank's clients. Another voter is asked after each further allowance.
+On a slow uplink that copy [waits for the leader's](slow-origin-never-commits.md#one-upload-at-a-time), which the first attempt lacked. The member's own upload does not depend on it.
+
+These downloads have their own queue and window. In the queue of the listed batches, hostile members could have slowed every voter's downloads, and a leader that lists a false hash could have held up the delegated ones.
+
+**Cost.** One message of peer protocol 6. Such a batch waits 2 to 10 s before it is delegated, and as long again for each faulty voter that is asked, or if the leader censors that voter too. Hostile members can keep one download running at each voter, whose bytes count as waste.
+
+**Tests.** `a_voter_orders_the_large_batch_of_an_observer_that_the_leader_ignores` was the expected failure, with the same limit of 5 s. Three more scenarios have a missing connection, a voter that ignores the request, and endless responses.

@@ -14,7 +14,18 @@ and had no receipt in 120 s in two of three runs. Other banks' payments waited a
 
 **Tried.** Offers of every late download, at any rate, slowed four files on seven simulated links of 2 Mbit/s from a mean of 110 to 118 s over ten seeds. With the limit, 30 seeds take 110 s against 106.
 
-**Open.** Such an upload still costs a view for each 20 to 30 s, and the uploads to successive leaders share the link. So in the simulator 1.7 MB take 131 s at 0.36 Mbit/s, and 143 s or over 200 s at 0.24.
-On real nodes, a voter on 1 Mbit/s that sent files of 800 kB in turn needed up to 40 s for one, and up to 68 s before these fixes, in one run each. An upload takes 9 s.
-An origin could finish one upload before it starts the next, but a faulty leader could then hold up its batch beyond its own term.
-`known_issue_uploads_to_successive_leaders_share_a_slow_link` is expected to fail.
+## One upload at a time
+
+The uploads to successive leaders still shared the link. Now a leader asks any voter that holds the batch, once the origin is busy or has failed, which replaces the offer of a late download. A source gets no credit for a batch that has arrived.
+And the origin compares its upload to an earlier leader with a second one every 3 s. If the first would finish sooner, it refuses the second until then. A slow liar thus defers nobody, and one that keeps pace at most doubles the wait.
+
+| One simulated file of 1.7 MB: seconds; view changes | 0.5 Mbit/s | 0.36 | 0.24 |
+|---|---|---|---|
+| Before | 37; 1 | 88; 2 | 143 or over 200, in earlier runs |
+| Any holder, and one upload while the median queue to the voters shows a full link. Its probes took much of that link. | 47; 1 | 63; 1 | 118; 1 |
+| The same with the pings' median, which often missed the queue | 36; 1 | 141; 3 | 185; 3 |
+| Any holder, and the comparison (kept) | 36; 1 | 53; 1 | 175; 3 |
+
+`uploads_to_successive_leaders_do_not_share_a_slow_link` was the expected failure, with the same limit of 60 s. Real nodes were not measured again.
+
+**Open.** Such an upload still costs a view for each 20 to 30 s, because the origin cannot cheaply tell its own slow link from a leader that withholds credit. `known_issue_a_file_takes_three_minutes_on_240_kbit_s` is expected to fail.

@@ -51,3 +51,21 @@ That is the likely cause of the remaining failures, which were not traced. `know
 
 A leader's inventory lists only what it spreads, and a follower's all that it holds. A voter that had not yet left the view took its former leader's new inventory for the first kind, and downloaded a batch that had
 committed 30 s before. A voter that has timed out now starts no download. `no_node_requests_a_committed_batch_in_a_later_view` failed without that.
+
+## Four files on 2 Mbit/s: open
+
+The links could carry four files to seven voters in about 30 s. In a trace, a holder served up to six voters at once, so that none had a copy for 30 s while other uplinks were idle. The origins' timers ended a view every 12 s.
+
+| The last receipt of five seeds, in s. Each row adds to the one above. | |
+|---|---|
+| Unchanged | 115, 93, 94, 124, 89 |
+| A holder with a full uplink refuses a further request | 89, 95, 98, 94, 99 |
+| The leader downloads from any holder (kept, without the row above: 110, 105, 115, 89, 111) | 91, 120, 104, 91, 102 |
+| Voters keep downloading what an earlier leader has listed | 99, 98, 84, 99, 86 |
+| A holder aborts its younger uploads | 82, 95, 90, 81, 83 |
+| No timer ends a view, the leader adds no download, and no voter waits for its level | 71, 82, 80, 81, 72 |
+
+So view changes are the smaller part, and even the last row, which liars could exploit, misses the test's 60 s. The others gain a sixth for three new mechanisms, and were not kept.
+A voter passes on only a whole batch, so the first copies leave most links idle. Forwarding in pieces, as [with lanes](../large-batch-trees.md), would end that.
+
+A voter with a fifth of the others' link rate needs 41 s for six files, and the first commits after 20 s. Until it has a block, it can give no receipt for a later one. The leader would have to wait for it, and one liar could then slow every large batch to that rate.

@@ -10,7 +10,7 @@ use super::Proposal;
 pub struct Inventory {
     /// The hash and the encoded length of each batch that it serves. Voters download those of the leader.
     pub held: Vec<(Hash, u32)>,
-    /// The batches of its own clients, and one that it has downloaded after its view, for the leader to download.
+    /// The batches of its outbox, for the leader to download.
     pub offered: Vec<Hash>,
 }
 
@@ -23,6 +23,10 @@ pub enum StagingMessage {
     Refusal(Hash),
     /// Lets the recipient send this many more fragments of its response.
     Credit(u16),
+    /// The sender has no vote, and asks the recipient to download this overdue batch and to order it as its own.
+    Delegation(Hash),
+    /// The sender leads, and its blocks are late with a batch of more than this many bytes, so origins stage those.
+    InlineLimit(u32),
 }
 
 /// A proposal that names its staged batches by hash.

@@ -217,13 +217,17 @@ impl<S: Store> Replica<S> {
             let wait_us = self.now.monotonic_us - block.received_us;
             let timing = self.get_timing();
             self.pacing.record_prepared_block(wait_us, block.byte_count, &timing);
-            let sent_bytes =
-                block.byte_count.saturating_sub(self.staging.count_proposed_bytes(certificate.header.height));
+            let (staged_bytes, largest_inline_bytes) = match self.has_lanes() {
+                true => (0, 0),
+                false => self.staging.measure_batches(&block.proposal.payload),
+            };
+            let sent_bytes = block.byte_count.saturating_sub(staged_bytes);
             let (height, is_own) = (certificate.header.height, self.is_leader());
             let prepared = PreparedBlock { height, byte_count: sent_bytes as u64, wait_us, is_own };
             let (backoff_factor, timing) =
                 (self.pacemaker.get_commit_backoff_factor(), self.get_overlap_timing());
             self.view.block_budget.record_prepared_block(prepared, backoff_factor, &timing);
+            self.review_inline_limit(largest_inline_bytes, prepared);
             self.add_to_counter("prepare_wait_us", wait_us);
             self.count_event("prepare_certificates");
             self.adjust_credit();

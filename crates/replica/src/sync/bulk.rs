@@ -101,6 +101,11 @@ impl Bulk {
         self.queue.find_first(bank).is_some() || self.withheld.contains_key(&bank)
     }
 
+    /// Returns the number of parts that wait for the credit of `bank`.
+    pub fn count_withheld_parts(&self, bank: BankId) -> usize {
+        self.withheld.get(&bank).map_or(0, |withheld| withheld.parts.len())
+    }
+
     /// `recipient` must have nothing queued.
     pub fn enqueue_message(&mut self, recipient: BankId, message: Message) {
         self.enqueue_parts(recipient, split_message(message));

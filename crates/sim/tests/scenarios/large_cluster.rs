@@ -172,8 +172,7 @@ fn the_next_leader_of_sixty_five_voters_on_10_mbit_s_commits_soon_after_a_crash(
 
 /// The load is half of what the links allow. See journal/bugs/unstaged-batches-end-views.md.
 #[test]
-#[should_panic(expected = "for its receipt on 10 Mbit/s")]
-fn known_issue_batches_below_the_staging_limit_wait_long_on_slow_links() {
+fn batches_of_55_kb_are_staged_once_they_make_blocks_late() {
     let options = LoadOptions {
         seed: 1,
         duration_s: 30,

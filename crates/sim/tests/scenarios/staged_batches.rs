@@ -1,7 +1,7 @@
 //! Large batches without lanes, which spread ahead of their block.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, VecDeque},
     rc::Rc,
 };
@@ -371,9 +371,56 @@ fn false_inventories_and_staged_proposals_stop_no_batch() -> TestResult {
 
 /// See journal/bugs/censored-observer.md.
 #[test]
-#[should_panic(expected = "waits over")]
-fn known_issue_an_observers_large_batch_waits_a_term_for_a_censoring_leader() {
-    check_censored_observer(meridel_sim::PROGRESS_TIMEOUT_US).unwrap();
+fn a_voter_orders_the_large_batch_of_an_observer_that_the_leader_ignores() -> TestResult {
+    check_censored_observer(meridel_sim::PROGRESS_TIMEOUT_US)
+}
+
+#[test]
+fn the_large_batches_of_an_observer_without_a_connection_to_the_leader_commit() -> TestResult {
+    // The first would be handed off, and the second staged.
+    for transfer_count in [200, 1_000] {
+        let mut cluster = start_relayed_cluster(100)?;
+        cluster.exclude_members(&[12])?;
+        cluster.set_cut(12, cluster.get_leader(), true);
+        cluster.run_for(3 * SECOND_US)?;
+        let operation = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", transfer_count));
+        cluster.wait_for_receipts(&[operation], meridel_sim::PROGRESS_TIMEOUT_US)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_censors_a_delegated_batch_is_replaced_although_a_voter_ignores_it() -> TestResult {
+    let mut cluster = start_relayed_cluster(100)?;
+    cluster.exclude_members(&[12])?;
+    let (leader, view) = (cluster.get_leader(), cluster.get_status(0).view);
+    let delegation_count = Cell::new(0);
+    cluster.add_rule(RuleAction::Drop, move |envelope| match &envelope.message {
+        Message::Staging(message) if matches!(**message, StagingMessage::Delegation(_)) => {
+            delegation_count.replace(delegation_count.get() + 1) == 0
+        }
+        message => envelope.recipient == leader && matches!(message, Message::Staging(_)),
+    });
+    let operation = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", 1_000));
+    cluster.wait_for_receipts(&[operation], 12 * SECOND_US)?;
+    assert_eq!(cluster.get_status(0).view, view + 1);
+    Ok(())
+}
+
+#[test]
+fn delegations_with_endless_responses_delay_no_listed_batch() -> TestResult {
+    let mut cluster = start_relayed_cluster(100)?;
+    let liars = [11, 12];
+    cluster.exclude_members(&liars)?;
+    let (mut responses, voters) = (EndlessResponses::new(&mut cluster, &liars), Vec::from_iter(0..11));
+    for (index, liar) in std::iter::zip(0.., liars) {
+        cluster.inject_copies(liar, &voters, &StagingMessage::Delegation(build_marker(index)).into());
+    }
+    (0..8).try_for_each(|_| responses.send_fragments(&mut cluster))?;
+    let operation = cluster.submit_once(0, build_padding_batch(&cluster, 0, "large", 1_000));
+    responses.wait_for_receipt(&mut cluster, operation)?;
+    assert!(cluster.get_wait_us(operation) < SECOND_US, "{} us", cluster.get_wait_us(operation));
+    Ok(())
 }
 
 #[test]
@@ -605,9 +652,15 @@ fn a_batch_whose_upload_outlasts_a_view_commits_in_the_next_one() -> TestResult 
 
 /// One copy takes 38 s. See journal/bugs/slow-origin-never-commits.md.
 #[test]
+fn uploads_to_successive_leaders_do_not_share_a_slow_link() -> TestResult {
+    check_slow_origin(45_000, MAX_TRANSFER_COUNT, 60 * SECOND_US).map(drop)
+}
+
+/// One copy takes 57 s. See journal/bugs/slow-origin-never-commits.md.
+#[test]
 #[should_panic(expected = "waits over")]
-fn known_issue_uploads_to_successive_leaders_share_a_slow_link() {
-    check_slow_origin(45_000, MAX_TRANSFER_COUNT, 60 * SECOND_US).unwrap();
+fn known_issue_a_file_takes_three_minutes_on_240_kbit_s() {
+    check_slow_origin(30_000, MAX_TRANSFER_COUNT, 120 * SECOND_US).unwrap();
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use meridel_types::BankId;
 
-use super::{Outbox, Route};
+use super::{EntryId, Outbox, Route};
 use crate::{
     LaneId, SizeClass,
     data_path::{
@@ -78,6 +78,14 @@ impl Outbox {
             }
         }
         routes
+    }
+
+    /// Returns the first large entry that waits for a route, and for no predecessor.
+    pub fn find_queued_large_entry(&self) -> Option<EntryId> {
+        let backlog = &self.classes[SizeClass::Large as usize].backlog;
+        let mut ids =
+            backlog.list_keys().into_iter().filter_map(|debtor| backlog.find_first(debtor).copied());
+        ids.find(|id| self.entries.find_entry(id).is_some_and(|entry| entry.awaited_key.is_none()))
     }
 
     /// Returns the only route of an epoch without lanes, whose blocks have at most `block_bytes`.

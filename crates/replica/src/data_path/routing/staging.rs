@@ -7,7 +7,8 @@ use meridel_types::{BankId, StatementKind};
 use super::KnownPeers;
 use crate::{
     Fallible, Fragment, Message, Replica, StagedProposal, StagingMessage, Store,
-    data_path::item_checker::ItemChecker, replica::Disposition,
+    data_path::{item_checker::ItemChecker, leader_budgets::PreparedBlock},
+    replica::Disposition,
 };
 
 impl<S: Store> Replica<S> {
@@ -47,6 +48,15 @@ impl<S: Store> Replica<S> {
         self.dispatch_message(sender, &Message::Proposal(Arc::new(whole)))
     }
 
+    /// Runs when the leader's `block` has its prepare certificate. `largest_bytes` is the largest batch inside it.
+    pub(crate) fn review_inline_limit(&mut self, largest_bytes: usize, block: PreparedBlock) {
+        let timing = self.get_timing();
+        let limit = self.staging.review_inline_limit(largest_bytes, block, &timing);
+        if let Some(message) = limit {
+            self.send_message(self.epoch.collect_other_members(), message.into());
+        }
+    }
+
     /// Does the work that is due, and returns when more is.
     pub(crate) fn review_staging(&mut self) -> Fallible<Option<u64>> {
         let now_us = self.now.monotonic_us;
@@ -55,6 +65,9 @@ impl<S: Store> Replica<S> {
             let context = self.build_data_path_context();
             let checker = ItemChecker::new(&self.chain.ledger, self.storage.get_table(), self.now.unix_ms);
             let peers = KnownPeers::new(&self.epoch, &self.peers, &self.inbound, now_us);
+            actions.extend(self.staging.compare_uploads(&mut self.bulk, now_us));
+            actions.extend(self.staging.delegate_overdue_entry(&mut self.outbox, &peers, &context));
+            actions.extend(self.staging.adopt_batches(&mut self.outbox, &checker, now_us)?);
             actions.extend(self.staging.review_batches(&self.outbox, &checker, &peers, &context)?);
         }
         self.perform_data_path_actions(actions);

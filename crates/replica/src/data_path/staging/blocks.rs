@@ -6,7 +6,7 @@ use meridel_types::{Hash, Item, Payload};
 
 use super::{
     RECHECK_DELAY_US, Staging,
-    cache::{MAX_STAGED_COUNT, State, compute_batch_hash},
+    cache::{CachedBatch, MAX_STAGED_COUNT, State, compute_batch_hash},
 };
 use crate::{Proposal, Relayed, SizeClass, StagedProposal};
 
@@ -85,9 +85,17 @@ impl Staging {
         hashes
     }
 
-    /// Returns the bytes that this leader's proposal at `height` has named instead of included.
-    pub fn count_proposed_bytes(&self, height: u64) -> usize {
-        let proposed = self.cache.batches.iter().filter(|cached| cached.state == State::Proposed { height });
-        proposed.map(|cached| cached.batch.get_encoded_length()).sum()
+    /// Returns the bytes of the staged batches of `payload`, which its proposal has only named, and those of the
+    /// largest other batch, if that is large.
+    pub fn measure_batches(&self, payload: &Payload) -> (usize, usize) {
+        let batches = payload.items.iter().filter_map(Item::as_batch);
+        let large_batches = batches.filter(|batch| SizeClass::from_batch(batch) == SizeClass::Large);
+        large_batches.fold((0, 0), |(staged_bytes, largest_bytes), batch| {
+            let is_copy = |cached: &CachedBatch| cached.batch.get_content_hash() == batch.get_content_hash();
+            match self.cache.batches.iter().any(is_copy) {
+                true => (staged_bytes + batch.get_encoded_length(), largest_bytes),
+                false => (staged_bytes, largest_bytes.max(batch.get_encoded_length())),
+            }
+        })
     }
 }

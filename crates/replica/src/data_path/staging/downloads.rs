@@ -5,8 +5,8 @@ use meridel_types::{BankId, Hash, SignedBatch};
 use super::{
     Staging,
     cache::{State, compute_batch_hash},
-    sources::{Holding, Sources, compute_order_factor},
-    timer::MAX_UPLOAD_US_PER_BYTE,
+    credit::Credits,
+    sources::{DownloadRequest, Holding, Sources, compute_order_factor},
 };
 use crate::{
     Channel, Fallible, Fragment, StagingMessage, TableReader,
@@ -32,11 +32,33 @@ enum NextDownload {
     None,
     /// A batch is missing, but no source may be asked for it yet.
     Later,
-    Now {
-        source: BankId,
-        hash: Hash,
-        max_bytes: usize,
-    },
+    Now(DownloadRequest),
+}
+
+/// Sends `request`, with the credit for its first fragments.
+pub(super) fn request_batch(
+    (sources, credits): (&mut Sources, &mut Credits),
+    request: DownloadRequest,
+    peers: &impl PeerView,
+    now_us: u64,
+) -> Vec<Action> {
+    sources.start_download(request, now_us);
+    credits.record_request(request.source, now_us);
+    let mut actions = vec![Action::send_to(request.source, StagingMessage::Request(request.hash))];
+    actions.extend(grant_credit((sources, credits), request.source, peers, now_us));
+    actions.push(Action::count_event("staged_batch_requests"));
+    actions
+}
+
+fn grant_credit(
+    (sources, credits): (&Sources, &mut Credits),
+    source: BankId,
+    peers: &impl PeerView,
+    now_us: u64,
+) -> Option<Action> {
+    let other_count = sources.count_senders(|bank| bank != source && peers.is_receiving_from(bank));
+    let count = credits.grant_credit(source, other_count + 1, now_us);
+    (count > 0).then(|| Action::send_to(source, StagingMessage::Credit(count)))
 }
 
 impl Staging {
@@ -64,32 +86,38 @@ impl Staging {
             return true;
         }
         let next = if context.is_leader() {
-            self.select_offer(peers)
+            self.select_offer(peers, context)
         } else {
             self.select_listed_batch(peers, context)
         };
-        if let NextDownload::Now { source, hash, max_bytes } = next {
-            self.sources.start_download(source, hash, max_bytes.min(MAX_LARGE_BATCH_BYTES), now_us);
-            actions.push(Action::send_to(source, StagingMessage::Request(hash)));
-            self.credits.record_request(source, now_us);
-            actions.extend(self.grant_credit(source, peers, now_us));
-            actions.push(Action::count_event("staged_batch_requests"));
+        if let NextDownload::Now(request) = next {
+            // A peer sends one response at a time, and its fragments do not say which.
+            self.delegations.sources.cancel_request(request.source);
+            actions.extend(request_batch((&mut self.sources, &mut self.credits), request, peers, now_us));
         }
         !matches!(next, NextDownload::None)
     }
 
-    fn select_offer(&self, peers: &impl PeerView) -> NextDownload {
+    fn select_offer(&self, peers: &impl PeerView, context: &Context) -> NextDownload {
         if !self.cache.has_capacity() || self.sources.select_offer(|_, hash| self.is_missing(hash)).is_none()
         {
             return NextDownload::None;
         }
-        let offer =
-            self.sources.select_offer(|bank, hash| self.is_missing(hash) && !peers.is_receiving_from(bank));
-        offer.map_or(NextDownload::Later, |(source, hash)| NextDownload::Now {
-            source,
-            hash,
-            max_bytes: usize::MAX,
-        })
+        // A claim can be false, so a holder is asked only while the origin is busy, or after a failure.
+        let find_source = |origin, hash: &Hash| {
+            if self.sources.get_failure_count() == 0 && !peers.is_receiving_from(origin) {
+                return Some(origin);
+            }
+            let banks = std::iter::once(origin).chain(self.sources.list_voting_holders(hash, context));
+            self.sources.select_source(banks.filter(|bank| !peers.is_receiving_from(*bank)))
+        };
+        let offer = self
+            .sources
+            .select_offer(|bank, hash| self.is_missing(hash) && find_source(bank, hash).is_some());
+        let request = offer.and_then(|(origin, hash)| {
+            Some(DownloadRequest { source: find_source(origin, &hash)?, origin, hash, max_bytes: usize::MAX })
+        });
+        request.map_or(NextDownload::Later, NextDownload::Now)
     }
 
     fn select_listed_batch(&self, peers: &impl PeerView, context: &Context) -> NextDownload {
@@ -113,18 +141,13 @@ impl Staging {
         });
         let find_download = |holding: &Holding| {
             let source = self.choose_holder(holding, peers, context)?;
-            Some(NextDownload::Now { source, hash: holding.hash, max_bytes: holding.byte_count as usize })
+            let (hash, max_bytes) = (holding.hash, holding.byte_count as usize);
+            Some(NextDownload::Now(DownloadRequest { source, origin: source, hash, max_bytes }))
         };
         missing.into_iter().find_map(find_download).unwrap_or(NextDownload::Later)
     }
 
-    fn grant_credit(&mut self, source: BankId, peers: &impl PeerView, now_us: u64) -> Option<Action> {
-        let other_count = self.sources.count_senders(|bank| bank != source && peers.is_receiving_from(bank));
-        let count = self.credits.grant_credit(source, other_count + 1, now_us);
-        (count > 0).then(|| Action::send_to(source, StagingMessage::Credit(count)))
-    }
-
-    /// Returns new credit for `sender`, if it was asked for a batch and has more to send.
+    /// Returns new credit for `sender`, if it was asked for a batch that is still missing, and has more to send.
     pub fn record_fragment(
         &mut self,
         sender: BankId,
@@ -132,14 +155,22 @@ impl Staging {
         peers: &impl PeerView,
         timing: &Timing,
     ) -> Option<Action> {
-        if !self.sources.record_fragment(sender, fragment.bytes.len()) {
-            return None;
-        }
+        let is_delegated = self.delegations.sources.find_request(sender).is_some();
+        let sources = if is_delegated { &self.delegations.sources } else { &self.sources };
+        let is_missing = self.is_missing(&sources.find_request(sender)?);
+        let (sources, credits) = match is_delegated {
+            true => (&mut self.delegations.sources, &mut self.delegations.credits),
+            false => (&mut self.sources, &mut self.credits),
+        };
+        sources.record_fragment(fragment.bytes.len());
         self.fragment_us = timing.now_us;
         let round_trip_us =
             peers.get_distance_us(sender).min(MAX_SOURCE_DISTANCE_US).max(timing.round_trip_us);
-        self.credits.record_fragment(sender, round_trip_us, timing.now_us);
-        if fragment.is_last { None } else { self.grant_credit(sender, peers, timing.now_us) }
+        credits.record_fragment(sender, round_trip_us, timing.now_us);
+        if fragment.is_last || !is_missing {
+            return None;
+        }
+        grant_credit((sources, credits), sender, peers, timing.now_us)
     }
 
     /// Returns when a download has last held a queue, which its credit does on any link that it fills.
@@ -149,7 +180,7 @@ impl Staging {
 
     /// Returns true if another download would only overflow this node's link. The rate of a download cannot tell
     /// that from a slow or lying source, but the median queue from the voters can.
-    fn probe_full_downlink(&mut self, timing: &Timing, actions: &mut Vec<Action>) -> bool {
+    pub(super) fn probe_full_downlink(&mut self, timing: &Timing, actions: &mut Vec<Action>) -> bool {
         actions.push(Action::ProbeQueues);
         if timing.inbound_queue_us >= FULL_LINK_QUEUE_US {
             self.downlink_full_until_us = timing.now_us + FULL_LINK_MEMORY_US;
@@ -160,7 +191,8 @@ impl Staging {
     fn find_hedge_us(&self, peers: &impl PeerView, context: &Context) -> Option<u64> {
         let is_sending = |bank| peers.is_receiving_from(bank);
         if context.is_leader() {
-            return self.sources.find_leader_hedge_us(|hash| self.is_missing(hash), is_sending);
+            let is_voter = |bank| context.find_voter(bank).is_some();
+            return self.sources.find_leader_hedge_us(|hash| self.is_missing(hash), is_sending, is_voter);
         }
         let followers = peers.get_other_voters().iter().copied().filter(|bank| *bank != context.leader);
         let fault_bound = context.membership.get_fault_bound().into();
@@ -207,22 +239,14 @@ impl Staging {
     ) -> Fallible<Vec<Action>> {
         let (hash, byte_count, now_us) =
             (compute_batch_hash(batch), batch.get_encoded_length(), context.timing.now_us);
-        if byte_count > MAX_LARGE_BATCH_BYTES || !self.sources.record_response(sender, hash, now_us) {
+        if byte_count > MAX_LARGE_BATCH_BYTES
+            || self.delegations.record_response(sender, hash, batch, now_us)
+            || !self.sources.record_response(sender, hash, now_us)
+        {
             return Ok(Vec::new());
         }
         let state =
             if context.is_leader() { self.check_batch(batch, checker, now_us)? } else { State::Unchecked };
-        // A faster origin serves the next leader in time, and further offers would only cause copies on full links.
-        let is_slow =
-            now_us - self.sources.get_request_time_us(sender) > MAX_UPLOAD_US_PER_BYTE * byte_count as u64;
-        if is_slow
-            && !context.is_leader()
-            && self.sources.is_offered_by(sender, &hash)
-            && !self.sources.is_held_by(context.leader, &hash)
-            && matches!(self.check_batch(batch, checker, now_us)?, State::Spreading { .. })
-        {
-            self.late_download = Some((sender, hash));
-        }
         let is_useful = self.cache.insert_batch(hash, batch.clone(), state, now_us)
             && !matches!(state, State::Inactive { .. });
         let refund = Action::RefundMessage { bank: sender, channel: Channel::Payload, byte_count, is_useful };

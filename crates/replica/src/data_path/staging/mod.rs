@@ -7,7 +7,9 @@ mod announcer;
 mod blocks;
 mod cache;
 mod credit;
+mod delegation;
 mod downloads;
+mod inline_limit;
 mod leader;
 mod sources;
 #[cfg(test)]
@@ -22,10 +24,13 @@ pub(crate) use blocks::omit_staged_batches;
 pub use cache::compute_batch_hash;
 use cache::{Cache, MAX_STAGED_COUNT, State};
 use credit::Credits;
+use delegation::Delegations;
+use inline_limit::InlineLimit;
 use meridel_types::{BankId, Hash, SignedBatch};
 use sources::Sources;
 use timer::BatchTimer;
 pub(crate) use timer::TransferProgress;
+use uploads::LeaderUpload;
 
 use crate::{
     Channel, Fallible, Inventory, SizeClass, StagingMessage, TableReader,
@@ -61,12 +66,12 @@ struct Offer {
 pub(crate) struct Staging {
     /// In the order of their placement.
     offers: Vec<Offer>,
-    /// The origin and the hash of a slow download that has outlasted its view. This node offers it too, because the
-    /// origin's upload could outlast every view.
-    late_download: Option<(BankId, Hash)>,
     cache: Cache,
     sources: Sources,
     credits: Credits,
+    leader_upload: Option<LeaderUpload>,
+    delegations: Delegations,
+    inline_limit: InlineLimit,
     announcer: Announcer,
     timer: Option<BatchTimer>,
     /// Since when a large batch has had no route, for lack of a connection to the leader.
@@ -88,8 +93,7 @@ impl Staging {
     }
 
     fn list_offered_hashes(&self) -> Vec<Hash> {
-        let late_hash = self.late_download.map(|(_, hash)| hash);
-        self.offers.iter().map(|offer| offer.hash).chain(late_hash).take(MAX_OFFERED_COUNT).collect()
+        self.offers.iter().map(|offer| offer.hash).take(MAX_OFFERED_COUNT).collect()
     }
 
     pub fn has_offer(&self, id: &EntryId) -> bool {
@@ -108,7 +112,7 @@ impl Staging {
         }
         // A handoff would repeat an offered batch, or overtake its offered predecessor.
         let keys = [Some(batch.get_id_key()), batch.get_predecessor_key()];
-        batch.get_encoded_length() > MAX_UNSTAGED_BATCH_BYTES
+        batch.get_encoded_length() > self.inline_limit.get_byte_count(context.timing.now_us)
             || (context.timing.now_us < self.recovery_end_us
                 && batch.get_encoded_length() * context.active_node_count > MAX_REPEATED_BYTES)
             || self.offers.iter().any(|offer| keys.contains(&Some(offer.batch.get_id_key())))
@@ -130,6 +134,7 @@ impl Staging {
         }
         self.sources.enter_view(root_hash, timing.now_us);
         self.restart_timer();
+        self.inline_limit = InlineLimit::default();
         self.cache.batches.iter_mut().for_each(|cached| cached.state = State::Unchecked);
         self.announcer.enter_view();
         self.next_review_us = Some(0);
@@ -137,6 +142,7 @@ impl Staging {
 
     pub fn handle_connection(&mut self, bank: BankId, is_connected: bool, now_us: u64) -> Option<Action> {
         self.sources.reset_source(bank, is_connected, now_us);
+        self.delegations.reset_source(bank, now_us);
         let inventory = self.announcer.find_inventory().filter(|_| is_connected)?;
         Some(Action::send_to(bank, StagingMessage::Inventory(inventory.clone())))
     }
@@ -162,8 +168,16 @@ impl Staging {
                 actions = self.receive_batch(sender, batch, checker, context)?
             }
             StagingMessage::Refusal(hash) => {
-                if self.sources.record_refusal(sender, *hash) && !peers.is_receiving_from(sender) {
+                let was_requested = self.sources.record_refusal(sender, *hash)
+                    | self.delegations.record_refusal(sender, *hash);
+                if was_requested && !peers.is_receiving_from(sender) {
                     actions.push(Action::DiscardFragments(sender));
+                }
+            }
+            StagingMessage::Delegation(hash) => self.handle_delegation(sender, *hash, context),
+            StagingMessage::InlineLimit(byte_count) => {
+                if sender == context.leader {
+                    self.inline_limit.set_byte_count(*byte_count, now_us);
                 }
             }
             StagingMessage::Credit(count) => {
@@ -197,11 +211,10 @@ impl Staging {
         }
         self.review_offers(outbox);
         self.review_cache(checker, peers, context)?;
-        let is_active = !self.offers.is_empty()
-            || self.late_download.is_some()
-            || self.cache.batches.iter().any(|cached| cached.is_listed);
+        let is_active = !self.offers.is_empty() || self.cache.batches.iter().any(|cached| cached.is_listed);
         let mut actions = Vec::from_iter(self.announce_inventory(is_active, peers, context));
-        let is_downloading = self.review_downloads(peers, context, &mut actions);
+        let is_downloading = self.review_downloads(peers, context, &mut actions)
+            | self.review_delegations(peers, context, &mut actions);
         self.next_review_us =
             (is_active || is_downloading).then_some(context.timing.now_us + REVIEW_INTERVAL_US);
         Ok(actions)
@@ -217,9 +230,6 @@ impl Staging {
             !is_ready
         }));
         self.offers.extend(waiting);
-        self.late_download.take_if(|(origin, hash)| {
-            self.cache.find_batch(hash).is_none() || !self.sources.is_offered_by(*origin, hash)
-        });
     }
 
     /// The leader lists the valid batches that are offered, and a follower keeps those.

@@ -36,16 +36,25 @@ struct Source {
     offered: Vec<Hash>,
     /// The batch that it was last asked for and has not sent. A late response is still accepted.
     requested: Option<Hash>,
-    /// When it was first asked for that.
-    requested_us: u64,
     /// Sources are asked in the order of this time. It lies further ahead the longer their last download took.
     next_request_us: u64,
     served: Vec<(Hash, u64)>,
 }
 
+/// The fields are those of [`Download`].
+#[derive(Clone, Copy, Debug)]
+pub(super) struct DownloadRequest {
+    pub source: BankId,
+    pub origin: BankId,
+    pub hash: Hash,
+    pub max_bytes: usize,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Download {
     source: BankId,
+    /// The member whose turn it takes besides that of `source`.
+    origin: BankId,
     hash: Hash,
     started_us: u64,
     /// The size that the leader has listed. Fragments beyond it earn no time, since nothing verifies them yet.
@@ -132,12 +141,21 @@ impl Sources {
         self.find_claim_us(bank, hash).is_some()
     }
 
-    pub fn get_request_time_us(&self, bank: BankId) -> u64 {
-        self.by_bank.get(&bank).map_or(0, |source| source.requested_us)
+    /// Returns the batch that `bank` was last asked for and has not sent.
+    pub fn find_request(&self, bank: BankId) -> Option<Hash> {
+        self.by_bank.get(&bank)?.requested
     }
 
-    pub fn is_offered_by(&self, bank: BankId, hash: &Hash) -> bool {
-        self.by_bank.get(&bank).is_some_and(|source| source.offered.contains(hash))
+    /// Ignores any late response of `bank`.
+    pub fn cancel_request(&mut self, bank: BankId) {
+        if let Some(source) = self.by_bank.get_mut(&bank) {
+            source.requested = None;
+        }
+    }
+
+    /// Returns the one of `banks` whose turn it is.
+    pub fn select_source(&self, banks: impl Iterator<Item = BankId>) -> Option<BankId> {
+        banks.min_by_key(|bank| self.by_bank.get(bank).map_or(0, |source| source.next_request_us))
     }
 
     pub fn is_offered(&self, hash: &Hash) -> bool {
@@ -154,6 +172,11 @@ impl Sources {
         offers.min().map(|(_, bank, hash)| (bank, hash))
     }
 
+    /// Replaces the offers of `bank`.
+    pub fn set_offer(&mut self, bank: BankId, hash: Option<Hash>) {
+        self.by_bank.entry(bank).or_default().offered = Vec::from_iter(hash);
+    }
+
     /// Returns the source of the awaited download.
     pub fn find_source(&self) -> Option<BankId> {
         self.download.map(|download| download.source)
@@ -163,21 +186,22 @@ impl Sources {
         self.by_bank.iter().filter(|(bank, source)| source.requested.is_some() && is_sending(**bank)).count()
     }
 
-    /// Returns how long the leader awaits a slow download, if another origin's batch waits for it, or if an earlier
-    /// leader offers the same one.
+    /// Returns how long the leader awaits a slow download, if another origin's batch waits for it, or if the same
+    /// one has a source that is likely to be faster: a holder, or the origin instead of a mere claim.
     pub fn find_leader_hedge_us(
         &self,
         is_missing: impl Fn(&Hash) -> bool,
         is_sending: impl Fn(BankId) -> bool,
+        is_voter: impl Fn(BankId) -> bool,
     ) -> Option<u64> {
         let download = self.download?;
+        let is_available = |bank| bank != download.source && !is_sending(bank);
         let is_competing = |bank, hash: &Hash| {
-            bank != download.source
-                && (*hash != download.hash || self.is_held_by(bank, hash))
-                && is_missing(hash)
-                && !is_sending(bank)
+            is_available(bank) && is_missing(hash) && (*hash != download.hash || bank == download.origin)
         };
-        self.select_offer(is_competing)?;
+        if !self.list_holders(&download.hash).into_iter().any(|bank| is_available(bank) && is_voter(bank)) {
+            self.select_offer(is_competing)?;
+        }
         let excess_count = self.count_senders(is_sending).saturating_sub(CONCURRENT_COUNT) as u64;
         Some((excess_count * CONCURRENT_DELAY_US).min(MAX_LARGE_BATCH_BYTES as u64 * YIELDING_US_PER_BYTE))
     }
@@ -196,25 +220,29 @@ impl Sources {
         (duration_us > 0).then(|| HEDGE_FACTOR * duration_us * self.count_senders(is_sending).max(1) as u64)
     }
 
-    pub fn start_download(&mut self, source: BankId, hash: Hash, max_bytes: usize, now_us: u64) {
-        let state = self.by_bank.entry(source).or_default();
-        if state.requested.replace(hash) != Some(hash) {
-            state.requested_us = now_us;
-        }
+    pub fn start_download(
+        &mut self,
+        DownloadRequest { source, origin, hash, max_bytes }: DownloadRequest,
+        now_us: u64,
+    ) {
+        self.by_bank.entry(source).or_default().requested = Some(hash);
         self.download = Some(Download {
             source,
+            origin,
             hash,
             started_us: now_us,
-            max_bytes,
+            max_bytes: max_bytes.min(MAX_LARGE_BATCH_BYTES),
             received_bytes: 0,
             is_refused: false,
         });
     }
 
     fn finish_download(&mut self, has_succeeded: bool, now_us: u64) {
-        let Some(Download { source, started_us, .. }) = self.download.take() else { return };
+        let Some(Download { source, origin, started_us, .. }) = self.download.take() else { return };
         let next_request_us = now_us + (now_us - started_us) * self.by_bank.len() as u64;
-        self.by_bank.entry(source).or_default().next_request_us = next_request_us;
+        for bank in [source, origin] {
+            self.by_bank.entry(bank).or_default().next_request_us = next_request_us;
+        }
         self.failure_count = if has_succeeded { 0 } else { self.failure_count + 1 };
     }
 
@@ -243,13 +271,11 @@ impl Sources {
         self.download.is_some()
     }
 
-    /// Returns true if `sender` was asked for a batch.
-    pub fn record_fragment(&mut self, sender: BankId, byte_count: usize) -> bool {
-        let is_requested = self.by_bank.get(&sender).is_some_and(|source| source.requested.is_some());
-        if let Some(download) = self.download.as_mut().filter(|_| is_requested) {
+    /// Runs for a fragment of any source that was asked for a batch.
+    pub fn record_fragment(&mut self, byte_count: usize) {
+        if let Some(download) = &mut self.download {
             download.received_bytes += byte_count;
         }
-        is_requested
     }
 
     /// Returns true if `sender` was asked for the batch.

@@ -1,7 +1,7 @@
-use meridel_types::Batch;
+use meridel_types::{Batch, Item, Payload};
 
 use super::*;
-use crate::data_path::{component_tests::support::*, outbox::Route};
+use crate::data_path::{component_tests::support::*, leader_budgets::PreparedBlock, outbox::Route};
 
 /// Bank 0 without lanes.
 struct Fixture {
@@ -183,5 +183,101 @@ fn the_timer_of_a_large_batch_restarts_when_its_holders_double() {
         });
         assert_eq!(measure_wait_us(&mut fixture, 1_000_000), 0);
         assert_eq!(measure_wait_us(&mut fixture, allowance_us + 3_000_000), expected_us, "{holder:?}");
+    }
+}
+
+#[test]
+fn only_two_consecutive_late_blocks_lower_the_inline_limit() {
+    // The timeout is 200 ms. Each block is one batch of 40 kB, with the times of its proposal and its certificate in ms.
+    let cases: [(&[(u64, u64)], _); 4] = [
+        (&[(0, 400)], None),
+        (&[(0, 400), (400, 800)], Some(StagingMessage::InlineLimit(20_000))),
+        (&[(0, 400), (30, 430)], None),
+        (&[(0, 400), (400, 600), (600, 1_000)], None),
+    ];
+    for (blocks, expected) in cases {
+        let mut staging = Staging::default();
+        let messages = blocks.iter().filter_map(|&(proposed_ms, prepared_ms)| {
+            let wait_us = 1000 * (prepared_ms - proposed_ms);
+            let block = PreparedBlock { height: 1, byte_count: 40_000, wait_us, is_own: true };
+            staging.review_inline_limit(40_000, block, &build_timing(1000 * prepared_ms))
+        });
+        assert_eq!(Vec::from_iter(messages), Vec::from_iter(expected), "{blocks:?}");
+    }
+}
+
+#[test]
+fn an_inline_limit_holds_only_for_its_leaders_view_and_for_10_s() {
+    let batch = build_large_batch(0);
+    // The sender of the limit, whether a view has begun since, the time, and whether the batch is offered.
+    for (sender, is_view_new, now_us, expected) in [
+        (1, false, 9_999_999, true),
+        (1, false, 10_000_000, false),
+        (2, false, 0, false),
+        (1, true, 0, false),
+    ] {
+        let mut fixture = Fixture::new(1);
+        fixture.handle_message(sender, StagingMessage::InlineLimit(8_192), 0);
+        if is_view_new {
+            fixture.staging.enter_view(false, &Hash::ZERO, &build_timing(0));
+        }
+        let is_offered = fixture.staging.needs_offer(&batch, &build_context(1, false, now_us));
+        assert_eq!(is_offered, expected, "{sender} {is_view_new} {now_us}");
+    }
+}
+
+#[test]
+fn a_voter_adopts_only_a_valid_batch_that_a_member_without_a_vote_has_delegated() {
+    let forged = Batch::clone(&build_large_batch(2)).sign(&CONSORTIUM.secrets[1].payment_key);
+    // The sender of the delegation and of the batch, and the expected effects. Bank 4 is no voter.
+    for (sender, batch, expected) in [
+        (4, build_large_batch(2), "delegated_batches, RefundMessage"),
+        (4, forged, "RefundInterruption"),
+        (2, build_large_batch(2), ""),
+    ] {
+        let mut fixture = Fixture::new(1);
+        fixture.handle_message(sender, StagingMessage::Delegation(compute_batch_hash(&batch)), 0);
+        fixture.review_batches(0);
+        fixture.handle_message(sender, StagingMessage::Response(batch), 1);
+        let actions =
+            fixture.staging.adopt_batches(&mut fixture.outbox, &fixture.committed.build_checker(), 1);
+        assert_eq!(describe_actions(&actions.unwrap()), expected);
+        assert_eq!(fixture.outbox.get_batch_count(), usize::from(expected.starts_with("delegated")));
+    }
+}
+
+#[test]
+fn a_follower_too_counts_no_staged_batch_among_the_bytes_of_a_block() {
+    let (mut fixture, staged, inline) = (Fixture::new(1), build_large_batch(2), build_large_batch(3));
+    fixture.staging.cache.insert_batch(compute_batch_hash(&staged), staged.clone(), State::Unchecked, 0);
+    let expected = (staged.get_encoded_length(), inline.get_encoded_length());
+    let items = [staged, inline, build_batch(1, "small", 1)].map(Item::Batch).into();
+    assert_eq!(fixture.staging.measure_batches(&Payload { items, ..Payload::default() }), expected);
+}
+
+#[test]
+fn a_second_upload_is_deferred_only_while_the_earlier_leaders_would_finish_first() {
+    let batch = build_batch(0, "large", 32 * LARGE_TRANSFER_COUNT);
+    let request = StagingMessage::Request(compute_batch_hash(&batch));
+    // The first requester, the fragments that it and the next leader take in 3 s, and whether the latter is deferred.
+    for (requester, credits, expected) in
+        [(1, [2, 2], true), (1, [1, 4], false), (1, [0, 1], false), (3, [2, 2], false)]
+    {
+        let mut fixture = Fixture::new(1);
+        fixture.offer_batch(&batch);
+        fixture.handle_message(requester, request.clone(), 0);
+        fixture.handle_message(requester, StagingMessage::Credit(4), 0);
+        fixture.leader = 2;
+        fixture.handle_message(2, request.clone(), 0);
+        for (sender, count) in std::iter::zip([requester, 2], credits) {
+            fixture.handle_message(sender, StagingMessage::Credit(count), 1);
+        }
+        let refusal = fixture.staging.compare_uploads(&mut fixture.bulk, 3_000_000);
+        assert_eq!(refusal.is_some(), expected, "{requester} {credits:?}");
+        if expected {
+            assert_eq!(fixture.handle_message(2, request.clone(), 4_000_000), "Refusal to 2");
+            // The earlier leader has stalled since.
+            assert_eq!(fixture.handle_message(2, request.clone(), 60_000_000), "");
+        }
     }
 }

@@ -11,9 +11,9 @@ use crate::{
 };
 
 /// Covers the leader's download of another origin's batch, of which this node sees nothing.
-const MIN_ALLOWANCE_US: u64 = 2_000_000;
+pub(super) const MIN_ALLOWANCE_US: u64 = 2_000_000;
 /// The own upload to the leader stops the timer. The leader can slow that too, so only down to 0.8 Mbit/s.
-pub(super) const MAX_UPLOAD_US_PER_BYTE: u64 = 10;
+const MAX_UPLOAD_US_PER_BYTE: u64 = 10;
 
 /// The transfers that can explain the wait of a large batch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,7 +53,12 @@ impl Staging {
         let now_us = context.timing.now_us;
         // No transfer explains this wait, and the other voters watch only small batches.
         if !context.has_leader_route(peers) && outbox.has_backlog(SizeClass::Large) {
-            return now_us - *self.unroutable_since_us.get_or_insert(now_us);
+            let wait_us = now_us - *self.unroutable_since_us.get_or_insert(now_us);
+            self.record_overdue_entry(
+                outbox.find_queued_large_entry().filter(|_| wait_us >= MIN_ALLOWANCE_US),
+                context,
+            );
+            return wait_us;
         }
         self.unroutable_since_us = None;
         self.timer = self.timer.filter(|timer| outbox.find_batch(&timer.id).is_some()).or_else(|| {
@@ -66,6 +71,7 @@ impl Staging {
                 backlog_bytes: 0,
             })
         });
+        let is_leader_deferred = self.find_deferred_requester(now_us) == Some(context.leader);
         let Some(timer) = &mut self.timer else { return 0 };
         if let Some(offer) = self.offers.iter().find(|offer| offer.id == timer.id) {
             let level = (self.sources.list_voting_holders(&offer.hash, context).len() + 1).ilog2();
@@ -74,13 +80,16 @@ impl Staging {
             }
         }
         let own_bytes = outbox.find_batch(&timer.id).map_or(0, |batch| batch.get_encoded_length() as u64);
-        if timer.level == 0 && is_uploading_to_leader {
+        if timer.level == 0 && (is_uploading_to_leader || is_leader_deferred) {
             timer.started_us = now_us.min(timer.first_started_us + MAX_UPLOAD_US_PER_BYTE * own_bytes);
         }
         let listed = self.sources.get_holdings(context.leader).iter();
         let listed_bytes: u64 = listed.map(|holding| u64::from(holding.byte_count)).sum();
         timer.backlog_bytes = (own_bytes + listed_bytes + committed_bytes - timer.committed_bytes)
             .clamp(timer.backlog_bytes, MAX_LARGE_BATCH_BYTES as u64);
-        (now_us - timer.started_us).saturating_sub(MIN_ALLOWANCE_US + LEVEL_US_PER_BYTE * timer.backlog_bytes)
+        let allowance_us = MIN_ALLOWANCE_US + LEVEL_US_PER_BYTE * timer.backlog_bytes;
+        let (id, wait_us) = (timer.id, (now_us - timer.started_us).saturating_sub(allowance_us));
+        self.record_overdue_entry((wait_us > 0).then_some(id), context);
+        wait_us
     }
 }
