@@ -118,5 +118,6 @@ Each file records one design decision: the problem, every option with its number
 - [Independent check](independent-check.md)
 - [Why the checks missed a stall, a fork and twelve other faults](missed-faults.md)
 - [A model's review of changed fault tests](review-of-restored-tests.md)
+- [The tests that 0.5.0 loosened](loosened-tests.md)
 - [The search for intermittent tests](intermittent-tests.md)
 - [Leads that nobody has reproduced or ruled out](open-leads.md)
