@@ -10,21 +10,9 @@ use crate::{BusinessTimeZone, Directory, ParseOptions, Reason, Rejection, Settle
 /// The countries and territories of ISO 3166 in which every day begins after that of UTC.
 const WESTERN_COUNTRIES: &str = "AG AI AR AS AW BB BL BM BO BQ BR BS BZ CA CK CL CO CR CU CV CW DM DO EC FK GD GF \
     GL GP GS GT GY HN HT JM KN KY LC MF MQ MS MX NI NU PA PE PF PM PN PR PY SR SV SX TC TT US UY VC VE VG VI";
-/// A zone with the rules of the easternmost one of each country in which a day can end before that of UTC.
-const EASTERN_COUNTRIES: [(&str, &str); 29] = [
-    ("Europe/London", "FO GB GG IE IM JE PT"),
-    ("Africa/Casablanca", "EH MA"),
-    ("Africa/Lagos", "AO BJ CF CG CM DZ GA GQ NE NG TD TN"),
-    (
-        "Europe/Berlin",
-        "AD AL AT BA BE CH CZ DE DK ES FR GI HR HU IT LI LU MC ME MK MT NL NO PL RS SE SI SJ SK SM VA XK",
-    ),
-    ("Africa/Johannesburg", "BI BW CD LS LY MW MZ NA RW SD SS SZ ZA ZM ZW"),
-    ("Africa/Cairo", "EG"),
-    ("Europe/Athens", "AX BG CY EE FI GR LB LT LV MD RO UA"),
-    ("Asia/Gaza", "PS"),
-    ("Asia/Jerusalem", "IL"),
-    ("Asia/Riyadh", "BH BY DJ ER ET IQ JO KE KM KW MG QA SA SO SY TR TZ UG YE YT"),
+/// A zone with the rules of the easternmost one of each country that is over three hours ahead of UTC. Nearer
+/// banks may well use UTC, and would be refused each night. See journal/bugs/value-date-without-zone.md.
+const EASTERN_COUNTRIES: [(&str, &str); 19] = [
     ("Asia/Tehran", "IR"),
     ("Asia/Dubai", "AE AM AZ GE MU OM RE SC"),
     ("Asia/Kabul", "AF"),

@@ -87,3 +87,18 @@ fn value_date_needs_a_zone_if_the_host_or_the_bic_gives_it_another_answer() {
         assert_eq!([-12, 1, 12, 20, 25, 36].map(is_refused), expected, "{signer} {host_zone:?}");
     }
 }
+
+#[test]
+fn known_issue_a_european_bank_without_a_zone_settles_after_its_value_date() {
+    let date: Date = "2027-01-08".parse().unwrap();
+    let file = format!("creditor,currency,amount,batch_id,date,value_date\nB002ZZT0,EUR,1,a,{date},{date}\n");
+    let options = ParseOptions { host_time_zone: Some("UTC".parse().unwrap()), ..ParseOptions::default() };
+    let file = parse_payment_file(file.as_bytes(), &options, &build_directory("AAAADEFF")).unwrap();
+    // 00:30 of the next day in Berlin.
+    let time_ms = date.get_start_ms() + DAY_MS - 1_800_000;
+    assert!(
+        time_ms <= file.window.get_latest_ms()
+            && file.zone_readings.check_window(&file.window, time_ms).is_ok(),
+        "the known issue is fixed if the file is refused"
+    );
+}
