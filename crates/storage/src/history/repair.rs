@@ -4,7 +4,8 @@
 //! and are checked against this node's own tree, so the peer needs nothing but those bytes.
 //!
 //! An attempt reads through the streams' overlays. When it meets another damaged page, that page is
-//! derived or requested, and the attempt is repeated.
+//! derived or requested, and the attempt is repeated. Derived pages are kept, and the pages from peers double
+//! between two attempts, so that all attempts together cost about as much as the last.
 
 use std::{collections::BTreeMap, io, ops::Range, sync::mpsc, thread};
 
@@ -279,8 +280,13 @@ pub struct Repair {
     target: Option<Page>,
     /// Unverified pages of entries.
     candidates: BTreeMap<u64, Vec<u8>>,
-    /// Set between the steps of one verification of the target, while `candidates` stay the same.
-    derived: Option<DerivedPages>,
+    /// Valid until a candidate is rejected.
+    derived: DerivedPages,
+    /// Up to this many candidates, the damaged pages after the last request are fetched before the next attempt.
+    min_candidate_count: usize,
+    last_requested_page: u64,
+    /// Whether an attempt has needed the first page of `request`.
+    is_request_needed: bool,
     /// The bytes that the target waits for, and their first page.
     request: Option<(StoredRange, u64)>,
     /// Set while another thread runs a step, and has the other fields.
@@ -353,16 +359,22 @@ impl Repair {
             self.select_next_target();
             return Ok(RepairStep::Working);
         }
+        let entry_kind = part.entries.data.files.kind;
+        if let Some(next_page) = self.find_prefetch_page(damage, entry_kind) {
+            self.is_request_needed = false;
+            return self.request_pages(part, damage, next_page);
+        }
+        self.min_candidate_count = 0;
         std::mem::swap(&mut part.entries.data.overlay, &mut self.candidates);
         let result = self.rewrite_target(part, damage, (kind, page));
         std::mem::swap(&mut part.entries.data.overlay, &mut self.candidates);
         part.clear_derived_pages();
-        let entry_kind = part.entries.data.files.kind;
         match result {
             Ok(step) => Ok(step),
             Err(error @ Error::Damaged(Location::Page(_, needed), _)) => {
                 damage.schedule_repair(error)?;
                 if kind == entry_kind {
+                    (self.min_candidate_count, self.is_request_needed) = (2 * self.candidates.len(), true);
                     self.request_pages(part, damage, needed)
                 } else {
                     self.target = Some((entry_kind, needed));
@@ -377,8 +389,19 @@ impl Repair {
         }
     }
 
+    fn find_prefetch_page(&self, damage: &Damage, kind: StreamKind) -> Option<u64> {
+        let mut page = self.last_requested_page;
+        while self.candidates.len() < self.min_candidate_count {
+            let is_later = |next: &Page| next.0 == kind && next.1 > page;
+            page = damage.find_next_page(Some((kind, page))).filter(is_later)?.1;
+            if !self.candidates.contains_key(&page) {
+                return Some(page);
+            }
+        }
+        None
+    }
+
     fn rewrite_target(&mut self, part: &mut Part, damage: &Damage, (kind, page): Page) -> Result<RepairStep> {
-        let derived = self.derived.take();
         if kind != part.entries.data.files.kind {
             let mut needed = Vec::new();
             let Some(data) =
@@ -389,26 +412,21 @@ impl Repair {
             return part.get_stream_mut(kind).files.rewrite_pages(page, &data).map(|()| RepairStep::Working);
         }
         part.entries.data.read_page(page)?;
-        let DerivedPages { offsets, tree, mut needed } = derived.unwrap_or_default();
+        let DerivedPages { offsets, tree, mut needed } = std::mem::take(&mut self.derived);
         (part.entries.offsets.overlay, part.tree.overlay) = (offsets, tree);
-        let end = match part.run_with_derived_pages(&mut needed, |part| part.verify_entry_pages(page)) {
-            Err(Error::Failed(cause)) => {
-                tracing::warn!(cause, "a peer supplied wrong bytes for a damaged page");
-                part.entries.data.overlay.clear();
-                return Ok(RepairStep::Rejected);
-            }
-            result => result?,
-        };
-        let Some(end) = end else {
-            let [offsets, tree] =
-                [&mut part.entries.offsets.overlay, &mut part.tree.overlay].map(std::mem::take);
-            self.derived = Some(DerivedPages { offsets, tree, needed });
-            return Ok(RepairStep::Working);
-        };
+        let result = part.run_with_derived_pages(&mut needed, |part| part.verify_entry_pages(page));
+        if let Err(Error::Failed(cause)) = result {
+            tracing::warn!(cause, "a peer supplied wrong bytes for a damaged page");
+            part.entries.data.overlay.clear();
+            return Ok(RepairStep::Rejected);
+        }
+        let [offsets, tree] = [&mut part.entries.offsets.overlay, &mut part.tree.overlay].map(std::mem::take);
+        self.derived = DerivedPages { offsets, tree, needed };
+        let Some(end) = result? else { return Ok(RepairStep::Working) };
         // Offsets that were derived across an earlier, unverified page could shift true entries.
         if let Some(&first) = part.entries.data.overlay.keys().next()
             && first < page
-            && !part.entries.offsets.overlay.is_empty()
+            && !self.derived.offsets.is_empty()
         {
             self.target = Some((kind, first));
             return Ok(RepairStep::Working);
@@ -457,20 +475,28 @@ impl Repair {
             offset: offset - part.entries.read_start(position - part.get_start())?,
             length: (pages.count() * PAGE_DATA_BYTES) as u32,
         };
-        self.request = Some((range, page));
+        (self.request, self.last_requested_page) = (Some((range, page)), page);
         Ok(RepairStep::Needs(range))
     }
 
-    /// Keeps the whole pages among `bytes`, if they answer the open request.
+    /// Keeps the whole pages among `bytes`, if they answer the open request. Without one, it stays open for another peer.
     pub fn supply_bytes(&mut self, range: StoredRange, bytes: &[u8]) {
-        if let Some((_, page)) = self.request.take_if(|(requested, _)| *requested == range) {
+        let is_answer =
+            |(requested, _): &mut (StoredRange, u64)| *requested == range && bytes.len() >= PAGE_DATA_BYTES;
+        if let Some((_, page)) = self.request.take_if(is_answer) {
             let pages = bytes.chunks_exact(PAGE_DATA_BYTES).take(range.length as usize / PAGE_DATA_BYTES);
-            self.candidates.extend(std::iter::zip(page.., pages.map(<[u8]>::to_vec)));
+            // The derived pages depend on the earlier candidates.
+            std::iter::zip(page.., pages)
+                .for_each(|(page, data)| _ = self.candidates.entry(page).or_insert(data.into()));
         }
     }
 
-    /// The current target gets its next turn after all other damaged pages.
+    /// The current target gets its next turn after all other damaged pages, unless it may not need the open request.
     pub fn select_next_target(&mut self) {
-        *self = Self { cursor: self.cursor, ..Self::default() };
+        if self.request.take().is_some() && !self.is_request_needed {
+            self.min_candidate_count = 0;
+        } else {
+            *self = Self { cursor: self.cursor, ..Self::default() };
+        }
     }
 }

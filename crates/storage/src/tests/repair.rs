@@ -90,7 +90,7 @@ fn stores_with_disjoint_damage_repair_each_other_despite_a_liar() {
         match advance_repair(&mut stores[index]).unwrap() {
             RepairStep::Needs(range) => {
                 let mut bytes = read_bytes(&stores[original.random.random_range(0..3)], range);
-                if !bytes.is_empty() && original.random.random_ratio(1, 100) {
+                if !bytes.is_empty() && (original.random.random_ratio(1, 100) || rejected_count == 0) {
                     let offset = original.random.random_range(0..bytes.len());
                     bytes[offset] ^= 1 << original.random.random_range(0..8);
                 }
@@ -162,6 +162,69 @@ fn a_page_on_which_many_damaged_pages_depend_is_verified_over_several_steps() {
     assert_eq!(advance_repair(&mut harness).unwrap(), RepairStep::Rejected);
     repair_until_readable(&mut harness, &peer).unwrap();
     assert!(read_history_files(&harness) == read_history_files(&original));
+}
+
+/// Returns the bytes that a store reads to repair a third of its entries, and all pages that would verify them.
+fn measure_repair_bytes(entry_count: usize) -> usize {
+    let mut original = Harness::start(2);
+    original.run(&[AppendEntries { count: entry_count }, Checkpoint, WaitForCheckpoint]).unwrap();
+    original.close();
+    let (mut harness, peer) = (original.fork(0), start_copy(&original));
+    for (path, length) in original.disk.list_files("/data/history") {
+        let step = if path.contains("/entries-") { 3 } else { 1 };
+        (0..length / BLOCK_BYTES).step_by(step).for_each(|index| damage_page(&harness, &path, index));
+    }
+    assert!(!harness.restart().unwrap());
+    let mut byte_count = 0;
+    while harness.compare_reads().is_err() {
+        let start_count = harness.disk.get_read_byte_count();
+        loop {
+            match harness.get_store().advance_repair().unwrap() {
+                RepairStep::Needs(range) => {
+                    harness.get_store().supply_stored_bytes(range, &read_bytes(&peer, range))
+                }
+                RepairStep::Complete => break,
+                step => assert_eq!(step, RepairStep::Working),
+            }
+        }
+        byte_count += harness.disk.get_read_byte_count() - start_count;
+    }
+    assert!(read_history_files(&harness) == read_history_files(&original));
+    byte_count
+}
+
+#[test]
+fn repair_of_many_pages_reads_in_proportion_to_the_history() {
+    let [small_bytes, large_bytes] = [2100, 8400].map(measure_repair_bytes);
+    assert!(
+        large_bytes < 10 * small_bytes,
+        "{large_bytes} bytes, and {small_bytes} for a quarter of the entries"
+    );
+}
+
+#[test]
+fn page_that_no_peer_holds_keeps_no_other_from_its_repair() {
+    let (original, path) = (build_large_store(), "/data/history/entries-000000000004");
+    let (mut harness, mut peer) = (original.fork(0), original.fork(1));
+    // The group of the first two pages is verified only with both, and the last page is far from it.
+    [0, 1].into_iter().for_each(|index| damage_page(&harness, path, index));
+    [&harness, &peer]
+        .into_iter()
+        .for_each(|store| damage_page(store, "/data/history/entries-000000000009", 0));
+    assert!(!harness.restart().unwrap() && !peer.restart().unwrap());
+    harness.compare_reads().unwrap_err();
+    (0..2300).for_each(|position| _ = harness.get_store().read_entries(position, position + 1, usize::MAX));
+    for _ in 0..100 {
+        if let RepairStep::Needs(range) = advance_repair(&mut harness).unwrap() {
+            let mut bytes = read_bytes(&peer, range);
+            bytes.truncate(BLOCK_BYTES);
+            match bytes.is_empty() {
+                true => harness.get_store().postpone_repair(),
+                false => harness.get_store().supply_stored_bytes(range, &bytes),
+            }
+        }
+    }
+    assert_eq!(harness.get_store().count_damaged_pages(), 1);
 }
 
 #[test]

@@ -80,6 +80,7 @@ fn apply_name_change(change: &NameChange, names: &mut Names) {
 struct State {
     inodes: BTreeMap<usize, Inode>,
     last_inode: usize,
+    read_byte_count: usize,
     names: Names,
     durable_names: Names,
     name_changes: Vec<NameChange>,
@@ -167,6 +168,10 @@ impl SimulatedDisk {
     }
 
     /// Makes every write and sync wait, or ends that.
+    pub fn get_read_byte_count(&self) -> usize {
+        self.lock().read_byte_count
+    }
+
     pub fn set_stalled(&self, is_stalled: bool) {
         self.lock().is_stalled = is_stalled;
         self.0.1.notify_all();
@@ -348,7 +353,8 @@ impl RawFile for SimulatedFile {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.check_alignment(offset, buffer);
         let is_hung = |state: &mut State| state.read_faults.get(&self.inode) == Some(&ReadFault::Hang);
-        let state = self.disk.0.1.wait_while(self.disk.lock(), is_hung).unwrap();
+        let mut state = self.disk.0.1.wait_while(self.disk.lock(), is_hung).unwrap();
+        state.read_byte_count += buffer.len();
         if state.read_faults.contains_key(&self.inode) {
             return Err(io::Error::other("injected EIO"));
         }
