@@ -5,9 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use meridel_client::{BusinessTimeZone, ClientConfig};
-use meridel_devnet::ClientConfigMode;
 use meridel_keystore::{
-    FoundingRecord, KEY_ROLES, NewKey, OPERATOR_TOKEN_FILE_NAME, Protection, StoredKey,
+    FoundingRecord, HsmToken, KEY_ROLES, NewKey, OPERATOR_TOKEN_FILE_NAME, Protection, StoredKey,
     create_private_directory, generate_member_keys, get_role_name, read_genesis, read_member, read_node_keys,
     replace_member, write_member,
 };
@@ -208,7 +207,14 @@ fn rotate_key(arguments: RotateArguments, output: &Output) -> Result<()> {
     let scheme = read_genesis(&genesis)?.signature_scheme;
     let protection = protection.build_protections(&[role], scheme)?.pop();
     let protection = protection.map_or(Protection::None, |(_, protection)| protection);
-    let (key_file, key) = StoredKey::generate(&key_output, bank, role, scheme, &protection)?;
+    let generate_key = || StoredKey::generate(&key_output, bank, role, scheme, &protection);
+    // SoftHSM keeps a key in files of its creator, and the service that owns the PIN must read them.
+    let (key_file, key) = match &protection {
+        Protection::Hsm(HsmToken { pin_file: Some(path), .. }) if role != KeyRole::Governance => {
+            crate::privileges::run_as_file_owner(path, generate_key)?
+        }
+        _ => generate_key(),
+    }?;
     key_file.write()?;
     // No motion can name a key without its public file, and its key file would block the next attempt.
     (meridel_keystore::inherit_key_owner(&key_output, role).map_err(Into::into))
@@ -268,6 +274,10 @@ fn create_client_config(
 ) -> Result<()> {
     let mut text = meridel_devnet::format_client_config(bank, Path::new(GENESIS_FILE_NAME), has_node)?;
     text.extend(zone.map(|zone| format!("business_time_zone = \"{zone}\"\n")));
+    // An interrupted attempt may have written it, without a sync.
+    if std::fs::read_to_string(path).is_ok_and(|earlier| earlier == text) {
+        return Ok(meridel_keystore::replace_public_file(path, text.as_bytes())?);
+    }
     Ok(meridel_keystore::create_public_file(path, text.as_bytes())?)
 }
 
@@ -385,35 +395,23 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
     if kept_config.is_none() {
         create_client_config(&client_config_path, bank, true, configured_zone.as_ref())?;
     }
-    // The store comes last, because it rules out another attempt.
     let create_node_files = || {
+        meridel_devnet::create_operator_token(&directory)?;
+        if kept_config.as_ref().is_some_and(|config| config.operator_token.is_none())
+            && let Err(error) = add_operator_token(&client_config_path)
+        {
+            print_note(&format!(
+                "warning: {error:#}; add operator_token = \"{KEY_DIRECTORY_NAME}/{OPERATOR_TOKEN_FILE_NAME}\" at the top of that file"
+            ));
+        }
         if record.is_none() {
             ClientConfig::read(&client_config_path)?.load_verifier()?.add_own_member(member.clone());
         }
         let (template, genesis_path) =
             (NodeConfig::new(bank, GENESIS_FILE_NAME), Path::new(GENESIS_FILE_NAME));
-        meridel_devnet::initialize_bank_directory(
-            &directory,
-            &member,
-            genesis_path,
-            chain_id,
-            &template,
-            ClientConfigMode::Keep,
-        )
+        meridel_devnet::initialize_bank_directory(&directory, &member, genesis_path, chain_id, &template)
     };
-    if let Err(error) = create_node_files() {
-        if kept_config.is_none() {
-            _ = std::fs::remove_file(&client_config_path);
-        }
-        return Err(error.context(format!("cannot initialise {}", directory.display())));
-    }
-    if kept_config.is_some_and(|config| config.operator_token.is_none())
-        && let Err(error) = add_operator_token(&client_config_path)
-    {
-        print_note(&format!(
-            "warning: {error:#}; add operator_token = \"{KEY_DIRECTORY_NAME}/{OPERATOR_TOKEN_FILE_NAME}\" at the top of that file"
-        ));
-    }
+    create_node_files().with_context(|| format!("cannot initialise {}", directory.display()))?;
     // The record follows the files, so that a failure to write them does not use up the chain id.
     founding_record.write_all().context(
         "the node is initialised, but its record is not; repeat this command until it reports the record as complete",

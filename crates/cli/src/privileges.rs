@@ -5,7 +5,7 @@
 use std::{
     ffi::CString,
     fs,
-    os::unix::fs::chown,
+    os::unix::fs::{MetadataExt, chown},
     path::{Path, PathBuf},
 };
 
@@ -20,7 +20,7 @@ use meridel_node::NodeConfig;
 use meridel_types::KeyRole;
 use nix::{
     errno::Errno,
-    unistd::{Gid, Uid, User, initgroups, setgid, setgroups, setuid},
+    unistd::{Gid, Uid, User, initgroups, seteuid, setgid, setgroups, setuid},
 };
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities, set_keep_capabilities};
 
@@ -135,9 +135,22 @@ fn prepare_restore(config_path: &Path) -> Result<Option<OtherOwner>> {
     Ok(owner)
 }
 
-fn switch_user(owner: &OtherOwner, keeps_read_access: bool) -> Result<()> {
-    let uid = Uid::from_raw(owner.uid);
-    let user = match User::from_uid(uid) {
+/// Makes root run `action` as the owner of the file `path`, so that the files which it creates are that user's.
+/// It is no protection against `action`.
+pub fn run_as_file_owner<T>(path: &Path, action: impl FnOnce() -> T) -> Result<T> {
+    let is_other = |metadata: &fs::Metadata| Uid::effective().is_root() && metadata.uid() != 0;
+    let Some(metadata) = path.metadata().ok().filter(is_other) else { return Ok(action()) };
+    let own_gid = Gid::current();
+    switch_groups(&OtherOwner { uid: metadata.uid(), gid: metadata.gid(), path: path.into() })?;
+    seteuid(Uid::from_raw(metadata.uid()))?;
+    let result = action();
+    seteuid(Uid::from_raw(0))?;
+    setgid(own_gid)?;
+    Ok(result)
+}
+
+fn switch_groups(owner: &OtherOwner) -> Result<()> {
+    let user = match User::from_uid(Uid::from_raw(owner.uid)) {
         // getpwuid_r(3) lists these for a user that is not found, as when the last name service is unavailable.
         Err(Errno::ENOENT | Errno::ESRCH | Errno::EBADF | Errno::EPERM) => None,
         result => result?,
@@ -153,10 +166,15 @@ fn switch_user(owner: &OtherOwner, keeps_read_access: bool) -> Result<()> {
             setgid(Gid::from_raw(if owner.gid == 0 { owner.uid } else { owner.gid }))?;
         }
     }
+    Ok(())
+}
+
+fn switch_user(owner: &OtherOwner, keeps_read_access: bool) -> Result<()> {
+    switch_groups(owner)?;
     let retained = if keeps_read_access { CapabilitySet::DAC_READ_SEARCH } else { CapabilitySet::empty() };
     let retained = retained & capabilities(None)?.permitted;
     set_keep_capabilities(!retained.is_empty())?;
-    setuid(uid)?;
+    setuid(Uid::from_raw(owner.uid))?;
     let sets =
         CapabilitySets { effective: retained, permitted: retained, inheritable: CapabilitySet::empty() };
     Ok(set_capabilities(None, sets)?)

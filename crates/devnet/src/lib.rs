@@ -23,4 +23,4 @@ pub use cluster::*;
 pub use gateway::Gateway;
 pub use node::*;
 pub use options::*;
-pub use setup::{ClientConfigMode, format_client_config, initialize_bank_directory};
+pub use setup::{create_operator_token, format_client_config, initialize_bank_directory};

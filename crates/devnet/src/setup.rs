@@ -8,10 +8,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meridel_keystore::{
     KEY_ROLES, KeyFile, OPERATOR_TOKEN_FILE_NAME, create_private_directory, create_public_file,
-    generate_token, get_key_path, write_member,
+    generate_token, get_key_path, read_token, write_member,
 };
 use meridel_node::NodeConfig;
-use meridel_storage::DiskStore;
+use meridel_storage::{DiskStore, remove_unopened_store};
 use meridel_types::{Addresses, BankId, Hash, Member, MemberSecrets, SignatureScheme, is_loopback_address};
 
 pub(crate) const GENESIS_FROM_BANK_DIRECTORY: &str = "../../genesis.json";
@@ -44,67 +44,37 @@ impl NewBank {
             key.write(&get_key_path(&key_directory, key.role))?;
         }
         write_member(&directory.join("member.json"), &self.member)?;
-        initialize_bank_directory(
-            directory,
-            &self.member,
-            Path::new(GENESIS_FROM_BANK_DIRECTORY),
-            chain_id,
-            template,
-            ClientConfigMode::Create,
-        )
+        create_operator_token(directory)?;
+        let genesis_path = Path::new(GENESIS_FROM_BANK_DIRECTORY);
+        let client_config = format_client_config(self.member.bank, genesis_path, true)?;
+        create_public_file(&directory.join("client.toml"), client_config.as_bytes())?;
+        initialize_bank_directory(directory, &self.member, genesis_path, chain_id, template)
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum ClientConfigMode {
-    Create,
-    /// The bank has been a member without a node, and its client.toml is left unchanged.
-    Keep,
+/// Creates the operator token in the `keys` directory of `directory`, unless an interrupted attempt has.
+pub fn create_operator_token(directory: &Path) -> Result<()> {
+    let path = directory.join("keys").join(OPERATOR_TOKEN_FILE_NAME);
+    if path.try_exists()? { read_token(&path) } else { generate_token(&path) }?;
+    Ok(())
 }
 
-/// Writes node.toml, client.toml, the operator token and the store's initial record beside an existing
-/// `keys` directory. `genesis_path` is written to both files as given, and `template` supplies the
-/// `log`, `replica` and `storage` tables. Fails if any of them exists.
+/// Writes the store's initial record and node.toml. `genesis_path` is written as given, and `template` supplies the
+/// `log`, `replica` and `storage` tables. No node starts without node.toml, so until then the call can be repeated.
 pub fn initialize_bank_directory(
     directory: &Path,
     member: &Member,
     genesis_path: &Path,
     chain_id: Hash,
     template: &NodeConfig,
-    client_config_mode: ClientConfigMode,
 ) -> Result<()> {
     let config_path = directory.join("node.toml");
     ensure!(!config_path.exists(), "{} already exists and is not overwritten", config_path.display());
     let config = build_node_config(member, genesis_path, template)?;
-    let client_config = format_client_config(member.bank, genesis_path, true)?;
-    let token_path = directory.join(&config.key_directory).join(OPERATOR_TOKEN_FILE_NAME);
-    let (client_config_path, mut created_paths) = (directory.join("client.toml"), Vec::new());
-    let mut create_files = || {
-        generate_token(&token_path)?;
-        created_paths.push(&token_path);
-        if client_config_mode == ClientConfigMode::Create {
-            create_public_file(&client_config_path, client_config.as_bytes())?;
-            created_paths.push(&client_config_path);
-        }
-        config.write(&config_path)?;
-        created_paths.push(&config_path);
-        // A complete store is never deleted, so nothing that can fail follows it.
-        create_store(&directory.join(&config.data_directory), chain_id, config.bank)
-    };
-    // No file is overwritten, so one that stayed would block the next attempt.
-    create_files().inspect_err(|_| created_paths.iter().for_each(|path| _ = std::fs::remove_file(path)))
-}
-
-/// A failure leaves an empty `directory` empty, since a partial store would block the next attempt.
-fn create_store(directory: &Path, chain_id: Hash, bank: BankId) -> Result<()> {
-    let list_paths = || directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
-    let was_empty = list_paths().all(|path| path.ends_with("lost+found"));
-    DiskStore::create(directory, chain_id, bank).map_err(|error| {
-        for path in list_paths().filter(|path| was_empty && !path.ends_with("lost+found")) {
-            _ = std::fs::remove_dir_all(&path).or_else(|_| std::fs::remove_file(&path));
-        }
-        error.into()
-    })
+    let data_directory = directory.join(&config.data_directory);
+    remove_unopened_store(&data_directory)?;
+    DiskStore::create(&data_directory, chain_id, config.bank)?;
+    config.write(&config_path)
 }
 
 fn build_node_config(member: &Member, genesis_path: &Path, template: &NodeConfig) -> Result<NodeConfig> {

@@ -29,6 +29,7 @@ pub use backup::{BackupSummary, LOST_AND_FOUND, create_backup, create_incrementa
 pub use clone::clone_store;
 pub use options::StoreOptions;
 pub use os_file_system::is_mount_point;
+pub use recovery::remove_unopened_store;
 pub use snapshot::{StoreSummary, read_store_summary};
 pub use store::DiskStore;
 pub use verify::{Verification, verify_store};

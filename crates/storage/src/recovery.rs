@@ -2,14 +2,15 @@
 //!
 //! Damage is repaired, or stops the opening. A crash during a repair only repeats it.
 
-use std::ops::Range;
+use std::{ops::Range, path::Path};
 
+use meridel_replica::StoreError;
 use meridel_types::{decode, encode};
 
 use crate::{
-    StoreOptions,
+    LOST_AND_FOUND, StoreOptions,
     error::{Error, Location, Result},
-    file_system::{Directory, format_numbered_name},
+    file_system::{Directory, TEMPORARY_NAME, format_numbered_name},
     history::{Damage, HISTORY_DIRECTORY, History, LINK_COPY_DIRECTORY, StreamKind, archive_for_free_space},
     log::{LOG_DIRECTORY, LogScan, Segments, scan_log},
     manifest::{Identity, MANIFEST_COPY_NAME, MANIFEST_NAME, Manifest},
@@ -21,6 +22,27 @@ use crate::{
 pub const DAMAGED_DIRECTORY: &str = "damaged";
 const MARKER_NAME: &str = "marker";
 const REPAIR_PREFIX: &str = "repair";
+
+/// Deletes what an interrupted [`crate::DiskStore::create`] has left in `directory`. Every opening creates the
+/// directory of the history before it writes to the log, so a store that has been used is left unchanged.
+pub fn remove_unopened_store(directory: &Path) -> Result<(), StoreError> {
+    let root = Directory::from_os_path(directory)?;
+    if !root.exists()? {
+        return Ok(());
+    }
+    let (root, _lock) = root.lock()?;
+    let (mut names, file_names) = (root.list()?, [MANIFEST_NAME, MANIFEST_COPY_NAME, TEMPORARY_NAME]);
+    names.retain(|name| name != LOST_AND_FOUND && name != LOG_DIRECTORY);
+    let is_new = |manifest: &Manifest| manifest.checkpoint.is_none() && !manifest.has_lost_data;
+    if names.iter().all(|name| file_names.contains(&name.as_str()))
+        && Manifest::read(&root)?.is_none_or(|(manifest, _)| is_new(&manifest))
+    {
+        names.iter().try_for_each(|name| root.remove(name))?;
+        root.sync()?;
+        root.join(LOG_DIRECTORY).remove_tree()?;
+    }
+    Ok(())
+}
 
 /// Makes the next opening repair `location`.
 pub fn write_damage_marker(root: &Directory, location: Location) -> Result<()> {

@@ -1,6 +1,8 @@
-//! An `init` that runs out of space at any of its files.
+//! An `init` that runs out of space, fails to sync or is killed at any of its files.
 
 use std::{fs, process::Command};
+
+use meridel_storage::DiskStore;
 
 use crate::harness::{PROGRAM, Workspace, report_skipped_test};
 
@@ -42,4 +44,78 @@ fn init_that_fills_the_disk_can_be_repeated() {
     command.args(["sh", "-ec", SCRIPT, "sh", PROGRAM]).args(arguments.split(' '));
     let output = command.current_dir(workspace.get_path("")).output().unwrap();
     assert!(output.status.success(), "{output:?}");
+}
+
+/// Interrupts `init` with `options` at each sync, for a bank from `keys generate` with `key_options`.
+fn check_interrupted_init(key_options: &str, options: &str) {
+    let workspace = Workspace::new();
+    let chain_id = workspace.create_cluster(4).get_genesis().compute_chain_id();
+    let run_shell = |script: &str| {
+        assert!(
+            Command::new("sh")
+                .args(["-ec", script])
+                .current_dir(workspace.get_path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    workspace.write_file("faults.c", include_str!("payment_safety/write-faults.c"));
+    run_shell("cc -shared -fPIC -o faults.so faults.c");
+    workspace.run_text(&format!("keys generate --bank AAAADEFF --directory bank {key_options}"));
+    let arguments = format!("init --directory bank --genesis genesis.json --fingerprint {chain_id}");
+    if !options.is_empty() {
+        workspace.run_text(&arguments);
+    }
+    let arguments = format!("{arguments} {options}");
+    run_shell("cp -a bank original");
+    for fault in ["kill-at-sync", "failed-sync"] {
+        let is_interrupted = |number: &u32| {
+            run_shell("rm -r bank && cp -a original bank");
+            let mut command = workspace.build_command(arguments.trim());
+            command.env("LD_PRELOAD", workspace.get_path("faults.so")).env("MERIDEL_TEST_FAULT", fault);
+            let first = command.env("MERIDEL_TEST_FAULT_NUMBER", number.to_string()).output().unwrap();
+            let second = workspace.run_command(arguments.trim());
+            let is_complete = String::from_utf8_lossy(&second.stderr).contains("is complete");
+            assert!(second.status.success() || is_complete, "{fault} {number}: {second:?}");
+            assert!(
+                workspace.get_path(&format!("bank/keys/founded-{chain_id}")).exists(),
+                "{fault} {number}"
+            );
+            assert!(workspace.read_file("bank/client.toml").contains("operator_token"), "{fault} {number}");
+            assert!(!workspace.get_path("bank/data/damaged").exists(), "{fault} {number}");
+            let (bank, data_directory) = ("AAAADEFF".parse().unwrap(), workspace.get_path("bank/data"));
+            let (_, recovered) =
+                DiskStore::open(data_directory, chain_id, bank, Default::default(), drop).unwrap();
+            assert!(!recovered.has_lost_data, "{fault} {number}");
+            !first.status.success()
+        };
+        let count = (1..).take_while(is_interrupted).count();
+        assert!(count >= 10, "{fault} has interrupted {count} attempts");
+    }
+}
+
+#[test]
+fn init_that_is_killed_or_fails_to_sync_can_be_repeated() {
+    check_interrupted_init("--host localhost", "");
+}
+
+#[test]
+fn init_that_adds_a_node_can_be_repeated_after_a_kill_or_a_failed_sync() {
+    check_interrupted_init("--no-node", "--host localhost");
+}
+
+#[test]
+fn init_keeps_a_store_that_has_been_opened() {
+    let workspace = Workspace::new();
+    let chain_id = workspace.create_cluster(4).get_genesis().compute_chain_id();
+    workspace.run_text("keys generate --bank AAAADEFF --directory bank --host localhost");
+    let arguments = format!("init --directory bank --genesis genesis.json --fingerprint {chain_id}");
+    workspace.run_text(&arguments);
+    let bank = "AAAADEFF".parse().unwrap();
+    DiskStore::open(workspace.get_path("bank/data"), chain_id, bank, Default::default(), drop).unwrap();
+    for name in ["node.toml".into(), format!("keys/founded-{chain_id}")] {
+        fs::remove_file(workspace.get_path(&format!("bank/{name}"))).unwrap();
+    }
+    workspace.run_failing(&arguments, "already holds a store");
 }

@@ -1,12 +1,12 @@
 //! The options that protect a key, without a running cluster.
 
-use std::fs;
+use std::{fs, os::unix::fs::MetadataExt, process::Command};
 
 use meridel_keystore::create_private_file;
 use serde_json::Value;
 
 use super::consortium::{SOFTHSM_MODULE, create_token, create_workspace};
-use crate::harness::Workspace;
+use crate::harness::{Workspace, report_skipped_test};
 
 const GENERATE: &str = "keys generate --bank AAAADEFF --directory bank --host localhost";
 
@@ -103,4 +103,31 @@ fn commands_share_a_token_concurrently() {
     assert!(
         (1..8).all(|index| workspace.read_file(&format!("{index}.json")) == workspace.read_file("0.json"))
     );
+}
+
+#[test]
+fn root_generates_a_rotated_key_as_the_owner_of_the_pin() {
+    const NODE_UID: u32 = 65533;
+    if !rustix::process::geteuid().is_root() {
+        return report_skipped_test("the test does not run as root");
+    }
+    let workspace = create_workspace();
+    let (_devnet, token_directory) = (workspace.create_cluster(4), create_token(&workspace, "token"));
+    let script = format!("chmod 755 . && chmod 644 softhsm2.conf && chown -R {NODE_UID} tokens pin");
+    assert!(
+        Command::new("sh")
+            .args(["-ec", &script])
+            .current_dir(workspace.get_path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let list_files =
+        || fs::read_dir(&token_directory).unwrap().map(|entry| entry.unwrap().metadata().unwrap());
+    let file_count = list_files().count();
+    workspace.run_text(&format!(
+        "keys rotate --bank B001ZZT0 --role voting --genesis genesis.json --key-output new.key --public-output new.json \
+         --hsm-module {SOFTHSM_MODULE} --hsm-key voting:token:pin"
+    ));
+    assert!(list_files().count() > file_count && list_files().all(|metadata| metadata.uid() == NODE_UID));
 }

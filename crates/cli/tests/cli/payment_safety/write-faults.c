@@ -27,6 +27,7 @@ static ssize_t write_with_fault(long call, int descriptor, const void *bytes, si
 
 static int sync_with_fault(long call, int descriptor) {
     if (is_due("kill-at-sync")) raise(SIGKILL);
+    if (is_due("failed-sync")) return errno = EIO, -1;
     return syscall(call, descriptor);
 }
 
