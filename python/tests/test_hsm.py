@@ -192,3 +192,26 @@ def test_a_concurrent_login_of_another_program_keeps_its_write(tmp_path, monkeyp
     with other_login:
         other_login.write(b"new")
     assert [(path.name, path.read_bytes()) for path in directory.iterdir()] == [("token.object", b"new")]
+
+
+@pytest.mark.parametrize("create_link", [os.symlink, os.link])
+@pytest.mark.parametrize(
+    ("link_name", "other_name", "other_content", "own_content"),
+    [
+        ("token.meridel-copy", "token.object", "", "secret"),
+        ("token.object", "token.meridel-copy", "planted", ""),
+    ],
+)
+def test_no_link_is_followed_in_a_directory_that_others_can_write(
+    tmp_path, monkeypatch, create_link, link_name, other_name, other_content, own_content
+):
+    directory, own_path = tmp_path / "token", tmp_path / "own"
+    directory.mkdir()
+    directory.chmod(0o770)
+    own_path.write_text(own_content)
+    (directory / other_name).write_text(other_content)
+    create_link(own_path, directory / link_name)
+    monkeypatch.setattr(softhsm, "_list_token_directories", lambda: [directory])
+    monkeypatch.setattr(softhsm, "_REWRITE_TIMEOUT_SECONDS", 0)
+    softhsm.recover_tokens()
+    assert (own_path.read_text(), (directory / other_name).read_text()) == (own_content, other_content)

@@ -7,15 +7,16 @@
 use std::{
     env,
     fs::{self, File},
-    io::{self, Write},
-    os::unix::fs::{MetadataExt, OpenOptionsExt, fchown},
-    path::{Path, PathBuf},
+    io::{self, Read, Write},
+    os::unix::fs::{MetadataExt, fchown},
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
 use rustix::{
-    fs::{Access, AtFlags, CWD, accessat},
+    fs::{Access, AtFlags, CWD, Mode, OFlags, accessat, openat, renameat, unlinkat},
     io::Errno,
+    process::geteuid,
 };
 
 use crate::KeystoreError;
@@ -28,17 +29,6 @@ const SYSTEM_CONFIG_PATHS: [&str; 2] = ["/etc/softhsm/softhsm2.conf", "/etc/soft
 /// Another program's login takes no lock of ours, and leaves the file empty for a moment.
 const REWRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
-
-/// Returns no bytes only if the file has stayed empty for `REWRITE_TIMEOUT`.
-fn read_token(path: &Path) -> io::Result<Vec<u8>> {
-    let deadline = Instant::now() + REWRITE_TIMEOUT;
-    loop {
-        match fs::read(path)? {
-            content if content.is_empty() && Instant::now() < deadline => std::thread::sleep(POLL_INTERVAL),
-            content => return Ok(content),
-        }
-    }
-}
 
 /// Returns nothing on a host without SoftHSM.
 fn list_token_directories() -> Vec<PathBuf> {
@@ -100,31 +90,87 @@ impl TokenCopy {
         directory.lock()?;
         let token = Self { path, directory };
         token.resolve_copy()?;
-        copy_file(&token.path.join(TOKEN_FILE_NAME), &token.path.join(COPY_FILE_NAME))?;
+        token.copy_token()?;
         token.directory.sync_all()?;
         Ok(token)
     }
 
+    /// Whoever can write to the directory must not reach the files of this process's user through a link.
+    fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        let directory = self.directory.metadata()?;
+        let is_private = directory.uid() == geteuid().as_raw() && directory.mode() & 0o022 == 0;
+        let flags = flags
+            | OFlags::CLOEXEC
+            | OFlags::NONBLOCK
+            | if is_private { OFlags::empty() } else { OFlags::NOFOLLOW };
+        let file = File::from(openat(&self.directory, name, flags, Mode::RUSR | Mode::WUSR)?);
+        let metadata = file.metadata()?;
+        if !metadata.is_file() || (!is_private && metadata.nlink() > 1) {
+            return Err(io::Error::other(format!("{name} is a link, or no regular file")));
+        }
+        Ok(file)
+    }
+
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        let mut content = Vec::new();
+        self.open_file(name, OFlags::RDONLY)?.read_to_end(&mut content)?;
+        Ok(content)
+    }
+
+    /// Returns no bytes only if the file has stayed empty for `REWRITE_TIMEOUT`.
+    fn read_token(&self) -> io::Result<Vec<u8>> {
+        let deadline = Instant::now() + REWRITE_TIMEOUT;
+        loop {
+            match self.read_file(TOKEN_FILE_NAME)? {
+                content if content.is_empty() && Instant::now() < deadline => {
+                    std::thread::sleep(POLL_INTERVAL)
+                }
+                content => return Ok(content),
+            }
+        }
+    }
+
+    fn remove_copy(&self) -> io::Result<()> {
+        Ok(unlinkat(&self.directory, COPY_FILE_NAME, AtFlags::empty())?)
+    }
+
     /// Needs no free space.
     fn resolve_copy(&self) -> io::Result<()> {
-        let (token_path, copy_path) = (self.path.join(TOKEN_FILE_NAME), self.path.join(COPY_FILE_NAME));
-        if !copy_path.try_exists()? {
-            return Ok(());
-        }
-        let content = fs::read(&copy_path)?;
+        let content = match self.read_file(COPY_FILE_NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result?,
+        };
         // SoftHSM does not sync, and some file systems report a full disk only now.
-        let is_intact = !read_token(&token_path)?.is_empty() && File::open(&token_path)?.sync_all().is_ok();
+        let is_intact = !self.read_token()?.is_empty()
+            && self.open_file(TOKEN_FILE_NAME, OFlags::RDONLY)?.sync_all().is_ok();
         if is_intact || content.is_empty() {
-            return fs::remove_file(copy_path);
+            return self.remove_copy();
         }
         // In place, so that the write of a stalled login still reaches the token. Only a rename needs no space.
-        let mut token_file = File::options().write(true).open(&token_path)?;
+        let mut token_file = self.open_file(TOKEN_FILE_NAME, OFlags::WRONLY)?;
         match token_file.write_all(&content).and_then(|()| token_file.sync_all()) {
-            Ok(()) => fs::remove_file(copy_path)?,
-            Err(_) => fs::rename(copy_path, &token_path)?,
+            Ok(()) => self.remove_copy()?,
+            Err(_) => renameat(&self.directory, COPY_FILE_NAME, &self.directory, TOKEN_FILE_NAME)?,
         }
-        tracing::warn!("restored {}, which a login had left empty", token_path.display());
+        tracing::warn!(
+            "restored {}, which a login had left empty",
+            self.path.join(TOKEN_FILE_NAME).display()
+        );
         self.directory.sync_all()
+    }
+
+    /// The copy has the owner and the mode of the token's file, also if root makes it. A failure leaves no copy.
+    fn copy_token(&self) -> io::Result<()> {
+        let (content, metadata) =
+            (self.read_token()?, self.open_file(TOKEN_FILE_NAME, OFlags::RDONLY)?.metadata()?);
+        let mut copy = self.open_file(COPY_FILE_NAME, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        // A user who shares the token through its group can keep only the group.
+        let _ = fchown(&copy, Some(metadata.uid()), Some(metadata.gid()))
+            .or_else(|_| fchown(&copy, None, Some(metadata.gid())));
+        (copy.set_permissions(metadata.permissions()))
+            .and_then(|()| copy.write_all(&content))
+            .and_then(|()| copy.sync_all())
+            .inspect_err(|_| _ = self.remove_copy())
     }
 }
 
@@ -135,19 +181,6 @@ impl Drop for TokenCopy {
             tracing::warn!("cannot check the SoftHSM token in {}: {error}", self.path.display());
         }
     }
-}
-
-/// The copy has the owner and the mode of `source_path`, also if root makes it. A failure leaves no copy.
-fn copy_file(source_path: &Path, copy_path: &Path) -> io::Result<()> {
-    let (content, metadata) = (read_token(source_path)?, source_path.metadata()?);
-    let mut copy = File::options().write(true).create_new(true).mode(0o600).open(copy_path)?;
-    // A user who shares the token through its group can keep only the group.
-    let _ = fchown(&copy, Some(metadata.uid()), Some(metadata.gid()))
-        .or_else(|_| fchown(&copy, None, Some(metadata.gid())));
-    (copy.set_permissions(metadata.permissions()))
-        .and_then(|()| copy.write_all(&content))
-        .and_then(|()| copy.sync_all())
-        .inspect_err(|_| _ = fs::remove_file(copy_path))
 }
 
 #[cfg(test)]
@@ -166,6 +199,35 @@ mod tests {
             other_login.write_all(b"new").unwrap();
             assert_eq!(fs::read(&token_path).unwrap(), b"new");
             assert!(!directory.path().join(COPY_FILE_NAME).exists());
+        }
+    }
+
+    #[test]
+    fn no_link_is_followed_in_a_directory_that_others_can_write() {
+        let links = [std::os::unix::fs::symlink::<PathBuf, PathBuf>, fs::hard_link];
+        for (create_link, (link_name, other_name, other_content, own_content)) in
+            links.into_iter().flat_map(|link| {
+                [
+                    (COPY_FILE_NAME, TOKEN_FILE_NAME, "", "secret"),
+                    (TOKEN_FILE_NAME, COPY_FILE_NAME, "planted", ""),
+                ]
+                .map(|case| (link, case))
+            })
+        {
+            let (directory, own_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+            fs::set_permissions(directory.path(), std::os::unix::fs::PermissionsExt::from_mode(0o770))
+                .unwrap();
+            let (own_path, other_path) =
+                (own_directory.path().join("own"), directory.path().join(other_name));
+            fs::write(&own_path, own_content).unwrap();
+            fs::write(&other_path, other_content).unwrap();
+            create_link(own_path.clone(), directory.path().join(link_name)).unwrap();
+            let result = TokenCopy::lock_and_copy(directory.path().into()).map(drop);
+            assert_eq!(
+                [own_path, other_path].map(|path| fs::read_to_string(path).unwrap()),
+                [own_content, other_content]
+            );
+            assert!(result.is_err());
         }
     }
 }

@@ -9,6 +9,7 @@ import stat
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import IO
 
 _TOKEN_FILE_NAME = "token.object"
 _COPY_FILE_NAME = "token.meridel-copy"
@@ -18,10 +19,32 @@ _REWRITE_TIMEOUT_SECONDS = 2.0
 _POLL_SECONDS = 0.002
 
 
-def _read_token(path: Path) -> bytes:
+def _open_file(directory: int, name: str, mode: str) -> IO[bytes]:
+    """Whoever can write to the directory must not reach the files of this process's user through a link."""
+    status = os.fstat(directory)
+    is_private = status.st_uid == os.geteuid() and not status.st_mode & 0o022
+
+    def open_descriptor(name: str, flags: int) -> int:
+        flags |= os.O_NONBLOCK | (0 if is_private else os.O_NOFOLLOW)
+        descriptor = os.open(name, flags, 0o600, dir_fd=directory)
+        status = os.fstat(descriptor)
+        if not stat.S_ISREG(status.st_mode) or (not is_private and status.st_nlink > 1):
+            os.close(descriptor)
+            raise OSError(f"{name} is a link, or no regular file")
+        return descriptor
+
+    return open(name, mode, opener=open_descriptor)
+
+
+def _read_file(directory: int, name: str) -> bytes:
+    with _open_file(directory, name, "rb") as file:
+        return file.read()
+
+
+def _read_token(directory: int) -> bytes:
     """Returns no bytes only if the file has stayed empty for `_REWRITE_TIMEOUT_SECONDS`."""
     deadline = time.monotonic() + _REWRITE_TIMEOUT_SECONDS
-    while not (content := path.read_bytes()) and time.monotonic() < deadline:
+    while not (content := _read_file(directory, _TOKEN_FILE_NAME)) and time.monotonic() < deadline:
         time.sleep(_POLL_SECONDS)
     return content
 
@@ -54,51 +77,52 @@ def _lock_directory(directory: Path, is_blocking: bool) -> Iterator[int]:
         os.close(descriptor)
 
 
-def _resolve_copy(directory: Path, descriptor: int) -> None:
+def _resolve_copy(directory: int) -> None:
     """Restores the token from the copy, or deletes the copy. It needs no free space."""
-    token_path, copy_path = directory / _TOKEN_FILE_NAME, directory / _COPY_FILE_NAME
-    if not copy_path.exists():
+    try:
+        content, is_intact = _read_file(directory, _COPY_FILE_NAME), False
+    except FileNotFoundError:
         return
-    content, is_intact = copy_path.read_bytes(), False
-    if _read_token(token_path):
-        with token_path.open("rb") as file, contextlib.suppress(OSError):
+    if _read_token(directory):
+        with _open_file(directory, _TOKEN_FILE_NAME, "rb") as file, contextlib.suppress(OSError):
             # SoftHSM does not sync, and some file systems report a full disk only now.
             os.fsync(file.fileno())
             is_intact = True
     if is_intact or not content:
-        copy_path.unlink()
+        os.unlink(_COPY_FILE_NAME, dir_fd=directory)
         return
     try:
         # In place, so that the write of a stalled login still reaches the token.
-        with token_path.open("r+b") as token_file:
+        with _open_file(directory, _TOKEN_FILE_NAME, "r+b") as token_file:
             token_file.write(content)
             token_file.flush()
             os.fsync(token_file.fileno())
     except OSError:
         # Only a rename needs no space.
-        copy_path.replace(token_path)
+        os.replace(_COPY_FILE_NAME, _TOKEN_FILE_NAME, src_dir_fd=directory, dst_dir_fd=directory)
     else:
-        copy_path.unlink()
-    os.fsync(descriptor)
+        os.unlink(_COPY_FILE_NAME, dir_fd=directory)
+    os.fsync(directory)
 
 
-def _create_copy(directory: Path) -> None:
+def _create_copy(directory: int) -> None:
     """The copy has the owner and the mode of the token's file. A failure leaves no copy."""
-    content, status = _read_token(directory / _TOKEN_FILE_NAME), (directory / _TOKEN_FILE_NAME).stat()
-    copy_path = directory / _COPY_FILE_NAME
-    descriptor = os.open(copy_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+    content = _read_token(directory)
+    with _open_file(directory, _TOKEN_FILE_NAME, "rb") as token_file:
+        status = os.fstat(token_file.fileno())
+    copy = _open_file(directory, _COPY_FILE_NAME, "xb")
     try:
-        with os.fdopen(descriptor, "wb") as copy:
+        with copy:
             # A user who shares the token through its group can keep only the group.
             for owner in ((-1, status.st_gid), (status.st_uid, -1)):
                 with contextlib.suppress(OSError):
-                    os.fchown(descriptor, *owner)
-            os.fchmod(descriptor, stat.S_IMODE(status.st_mode))
+                    os.fchown(copy.fileno(), *owner)
+            os.fchmod(copy.fileno(), stat.S_IMODE(status.st_mode))
             copy.write(content)
             copy.flush()
-            os.fsync(descriptor)
+            os.fsync(copy.fileno())
     except BaseException:
-        copy_path.unlink()
+        os.unlink(_COPY_FILE_NAME, dir_fd=directory)
         raise
 
 
@@ -109,7 +133,7 @@ def recover_tokens() -> None:
         with contextlib.suppress(OSError):
             if (directory / _COPY_FILE_NAME).exists():
                 with _lock_directory(directory, is_blocking=False) as descriptor:
-                    _resolve_copy(directory, descriptor)
+                    _resolve_copy(descriptor)
 
 
 @contextlib.contextmanager
@@ -124,12 +148,12 @@ def protect_token(serial_number: str) -> Iterator[None]:
         yield
         return
     with _lock_directory(directory, is_blocking=True) as descriptor:
-        _resolve_copy(directory, descriptor)
-        _create_copy(directory)
+        _resolve_copy(descriptor)
+        _create_copy(descriptor)
         os.fsync(descriptor)
         try:
             yield
         finally:
             # After a failure, the copy stays for the next login.
             with contextlib.suppress(OSError):
-                _resolve_copy(directory, descriptor)
+                _resolve_copy(descriptor)
