@@ -74,7 +74,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/BatchId"
         - $ref: "#/components/parameters/Format"
-        - { name: wait_ms, in: query, description: Has no effect, schema: { type: integer } }
+        - { name: wait_ms, in: query, description: Has no effect, schema: { type: integer, minimum: 0 } }
       responses:
         "200": { $ref: "#/components/responses/Final" }
         default: { $ref: "#/components/responses/Error" }
@@ -209,8 +209,8 @@ paths:
       operationId: getFeed
       summary: Returns the bank's movements in ledger order. Debits are negative.
       parameters: &feed
-        - { name: cursor, in: query, required: true, example: "0", schema: { type: integer } }
-        - { name: wait_ms, in: query, description: Waits for a movement, schema: { type: integer, maximum: 300000, default: 0 } }
+        - { name: cursor, in: query, required: true, example: "0", schema: { type: integer, minimum: 0 } }
+        - { name: wait_ms, in: query, description: Waits for a movement, schema: { type: integer, minimum: 0, maximum: 300000, default: 0 } }
         - { name: format, in: query, schema: { enum: [json, camt054], default: json } }
         - $ref: "#/components/parameters/AllowStale"
       responses:
@@ -246,7 +246,7 @@ paths:
         - { name: reference, in: query, example: INV-1, schema: { type: string } }
         - { name: batch_id, in: query, schema: { type: string } }
         - &since { name: since, in: query, schema: { $ref: "#/components/schemas/Date" } }
-        - &cursor { name: cursor, in: query, schema: { type: integer, default: 0 } }
+        - &cursor { name: cursor, in: query, schema: { type: integer, minimum: 0, default: 0 } }
         - $ref: "#/components/parameters/AllowStale"
       responses:
         "200": { $ref: "#/components/responses/Transfers" }

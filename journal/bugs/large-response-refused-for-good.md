@@ -16,7 +16,7 @@ Rejected, by calculation: a floor of the largest response for each quota, with w
 for a member that holds nothing else, which a busy gateway never is.
 
 **Cost.** Beyond `max_total_bytes`, a listener can hold 12 large responses. That is 340 MiB of pages, or 770 MiB if a quorum has registered
-a full list of aliases that consist of control characters. As many slow readers as there are slots delay the others' large responses.
+a full list of aliases that consist of control characters. [Slow readers](slow-readers-hold-slots.md) give way after a while.
 
 **Tests.** `large_responses.rs` of the API, two tests in its `memory.rs`, and `test_large_answers.py`.
 The five tests of `large_responses.rs` failed without the fix, and so did Python's tests of a full page and of a long answer to a read of the members.

@@ -3,7 +3,8 @@
 use std::{
     cmp::Reverse,
     net::IpAddr,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, Weak},
+    time::Duration,
 };
 
 use foldhash::HashMap;
@@ -74,6 +75,26 @@ pub(crate) struct ConnectionPermit {
     idle_since: Arc<Mutex<Option<Instant>>>,
     eviction: watch::Receiver<()>,
     _descriptor: OwnedSemaphorePermit,
+}
+
+/// Names a connection without keeping it open.
+#[derive(Clone, Debug)]
+pub(crate) struct ConnectionHandle {
+    table: Weak<ConnectionTable>,
+    id: u64,
+    pub(crate) client_id: ClientId,
+}
+
+impl ConnectionHandle {
+    pub(crate) fn get_transfer_timeout(&self) -> Option<Duration> {
+        Some(self.table.upgrade()?.limits.get_transfer_timeout())
+    }
+
+    pub(crate) fn evict_connection(&self) {
+        if let Some(table) = self.table.upgrade() {
+            lock(&table.state).remove_entry(self.id);
+        }
+    }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -216,7 +237,14 @@ impl ConnectionPermit {
     }
 
     pub(crate) fn create_reservation(&self) -> Reservation {
-        Reservation::new(Arc::clone(&lock(&self.client).1), self.table.limits.max_connection_bytes)
+        let quota = Arc::clone(&lock(&self.client).1);
+        let mut reservation = Reservation::new(quota, self.table.limits.max_connection_bytes);
+        reservation.connection = Some(self.create_handle());
+        reservation
+    }
+
+    pub(crate) fn create_handle(&self) -> ConnectionHandle {
+        ConnectionHandle { table: Arc::downgrade(&self.table), id: self.id, client_id: lock(&self.client).0 }
     }
 
     /// Returns `None` for the clients of the node's own bank.

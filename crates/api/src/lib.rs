@@ -17,6 +17,7 @@ mod metrics;
 mod reload;
 mod retry;
 mod runtime_thread;
+mod slots;
 mod stream;
 mod thread_times;
 mod timed_read;

@@ -13,24 +13,23 @@ use std::sync::{
 };
 
 use meridel_types::{Error, ErrorCode, api::MAX_REQUEST_BYTES};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
-/// Bounds the memory of a listener's slots: a node's largest response has under 64 MiB of JSON.
-const MAX_SLOT_COUNT: usize = 12;
-const MIN_SLOT_COUNT: usize = 2;
+use crate::{
+    connection_table::ConnectionHandle,
+    slots::{SlotPermit, Slots},
+};
 
 #[derive(Debug)]
 pub(crate) struct MemoryPool {
     capacity: usize,
     used: AtomicUsize,
-    slots: Arc<Semaphore>,
+    slots: Arc<Slots>,
 }
 
 impl MemoryPool {
-    /// `fault_bound` clients leave a slot to another, up to `MAX_SLOT_COUNT`.
     pub(crate) fn new(capacity: usize, fault_bound: u16) -> Arc<Self> {
-        let slot_count = (usize::from(fault_bound) + 1).clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT);
-        Arc::new(Self { capacity, used: AtomicUsize::new(0), slots: Arc::new(Semaphore::new(slot_count)) })
+        Arc::new(Self { capacity, used: AtomicUsize::new(0), slots: Slots::new(fault_bound) })
     }
 }
 
@@ -66,13 +65,17 @@ impl Quota {
 #[derive(Debug)]
 pub(crate) struct ResponseSlot {
     quota: Arc<Quota>,
-    _permit: OwnedSemaphorePermit,
+    _permit: SlotPermit,
 }
 
 impl ResponseSlot {
-    fn try_acquire(quota: &Arc<Quota>) -> Option<Self> {
-        let permit = Arc::clone(&quota.pool.slots).try_acquire_owned().ok()?;
-        (!quota.has_slot.swap(true, Relaxed)).then(|| Self { quota: Arc::clone(quota), _permit: permit })
+    fn try_acquire(quota: &Arc<Quota>, connection: Option<&ConnectionHandle>) -> Option<Self> {
+        if quota.has_slot.swap(true, Relaxed) {
+            return None;
+        }
+        let permit = quota.pool.slots.try_acquire(connection, Instant::now());
+        quota.has_slot.store(permit.is_some(), Relaxed);
+        Some(Self { quota: Arc::clone(quota), _permit: permit? })
     }
 }
 
@@ -88,11 +91,12 @@ pub(crate) struct Reservation {
     quota: Arc<Quota>,
     limit: usize,
     byte_count: usize,
+    pub(crate) connection: Option<ConnectionHandle>,
 }
 
 impl Reservation {
     pub(crate) fn new(quota: Arc<Quota>, limit: usize) -> Self {
-        Self { quota, limit, byte_count: 0 }
+        Self { quota, limit, byte_count: 0, connection: None }
     }
 
     pub(crate) fn has_capacity(&self, byte_count: usize) -> bool {
@@ -117,7 +121,11 @@ impl Reservation {
         let Err(error) = self.try_grow(byte_count) else { return Ok(None) };
         let Quota { pool, limit, withheld_count, .. } = &*self.quota;
         let is_large = byte_count > self.limit.min(*limit).min(pool.capacity - withheld_count) / 2;
-        is_large.then(|| ResponseSlot::try_acquire(&self.quota)).flatten().map(Some).ok_or(error)
+        is_large
+            .then(|| ResponseSlot::try_acquire(&self.quota, self.connection.as_ref()))
+            .flatten()
+            .map(Some)
+            .ok_or(error)
     }
 
     /// Counts bytes that cannot be refused.
@@ -143,6 +151,7 @@ impl Drop for Reservation {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::slots::MAX_SLOT_COUNT;
 
     #[test]
     fn members_that_fill_their_quotas_in_turn_leave_room_for_the_others() {

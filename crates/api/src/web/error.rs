@@ -83,6 +83,7 @@ pub(super) async fn convert_error_to_json(method: &Method, uri: &Uri, response: 
     {
         return response;
     }
+    let allowed_methods = response.headers().get(header::ALLOW).cloned();
     let error = match status {
         StatusCode::NOT_FOUND => ErrorCode::NotFound.with(format!("there is no endpoint {}", uri.path())),
         StatusCode::METHOD_NOT_ALLOWED => {
@@ -93,7 +94,7 @@ pub(super) async fn convert_error_to_json(method: &Method, uri: &Uri, response: 
             ErrorCode::Malformed.with(String::from_utf8_lossy(&text))
         }
     };
-    HttpError { status, error }.into_response()
+    (allowed_methods.map(|methods| [(header::ALLOW, methods)]), HttpError { status, error }).into_response()
 }
 
 /// Encodes the response for a connection past the limit.

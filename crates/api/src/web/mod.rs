@@ -18,7 +18,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use meridel_types::PublicKey;
+use meridel_types::{Error, PublicKey};
 pub use rustls::ServerConfig;
 use tokio::{net::TcpStream, sync::watch, task::JoinSet, time::Instant};
 use tokio_io_timeout::TimeoutStream;
@@ -30,7 +30,7 @@ use crate::{
     Limits,
     budget::{Budgets, PacedTransport},
     connection_table::{ConnectionPermit, ConnectionTable},
-    listener::{Listener, open_transport, wait_for_client_close},
+    listener::{Listener, build_connection_limit_error, open_transport, wait_for_client_close},
 };
 
 /// Bounds the request line and the headers.
@@ -44,6 +44,13 @@ pub struct ConnectionInfo {
     pub client_key: Option<PublicKey>,
     limits: Limits,
     pub(crate) permit: Arc<ConnectionPermit>,
+}
+
+impl ConnectionInfo {
+    /// Counts the connection as one of the listener's own bank, to which anonymous ones give way.
+    pub fn assign_to_own_bank(&self) -> Result<(), Error> {
+        self.permit.assign_client(None).then_some(()).ok_or_else(build_connection_limit_error)
+    }
 }
 
 /// An HTTP/1.1 listener.

@@ -40,6 +40,13 @@ async fn conflict_yields_to_a_first_batch_that_differs_only_by_derived_uetrs() {
 }
 
 #[tokio::test]
+async fn wrong_method_is_told_the_allowed_ones() {
+    let api = TestApi::start(|_| {}).await;
+    let response = exchange_http(&mut api.open_http().await, "DELETE /v1/batches", &[], b"").await;
+    assert!(response.head.contains("allow: POST"), "{}", response.head);
+}
+
+#[tokio::test]
 async fn every_error_is_json_with_a_stable_code() {
     let api = TestApi::start(|_| {}).await;
     let oversized = vec![b' '; (16 << 20) + 1];

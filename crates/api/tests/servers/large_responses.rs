@@ -87,6 +87,40 @@ async fn read_of_the_longest_member_list_reaches_the_node_on_both_listeners() {
 }
 
 #[tokio::test]
+async fn slow_readers_give_way_to_a_member_that_finds_no_free_slot() {
+    let mut api = start_tls_api(|config| {
+        (config.limits.max_total_bytes, config.limits.transfer_timeout_ms) = (32 << 20, 1000);
+        // The node sends so slowly that the readers keep their slots for minutes.
+        config.limits.remote_bytes_per_second = 200_000;
+    })
+    .await;
+    let mut readers = Vec::new();
+    for index in [1, 2] {
+        let mut stream = open_member_stream(&mut api, index).await;
+        stream.send_request(0, HISTORY).await;
+        api.receive_call().await.2.send(build_response(MAX_RESPONSE_BYTES));
+        readers
+            .push(tokio::spawn(async move { tokio::io::copy(&mut stream.0, &mut tokio::io::sink()).await }));
+    }
+    let mut stream = open_member_stream(&mut api, 3).await;
+    let get_slot = async {
+        loop {
+            stream.send_request(0, HISTORY).await;
+            api.receive_call().await.2.send(build_response(MAX_RESPONSE_BYTES));
+            match stream.0.read_u32_le().await.unwrap() {
+                length @ ..1000 => _ = stream.0.read_exact(&mut vec![0; length as usize]).await,
+                _ => return,
+            }
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), get_slot).await.expect("the slots stay taken");
+    while !readers.iter().any(|reader| reader.is_finished()) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
 async fn frame_that_makes_progress_outlasts_the_transfer_timeout() {
     let mut api = start_tls_api(|config| {
         (config.limits.transfer_timeout_ms, config.limits.remote_bytes_per_second) = (2000, 2_000_000);

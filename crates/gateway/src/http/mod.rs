@@ -24,7 +24,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use meridel_api::web::{HttpError, TokenDigest, find_bearer_token, refuse_query};
+use meridel_api::web::{ConnectionInfo, HttpError, TokenDigest, find_bearer_token, refuse_query};
 use meridel_client::ClientError;
 use meridel_iso20022::check_batch_id;
 use meridel_types::{Error, ErrorCode};
@@ -71,7 +71,8 @@ async fn authorize(
     let is_read = request.method() == Method::GET;
     let token = token.and_then(|digest| gateway.credentials.borrow().find_token(digest));
     if let Some(token) = token.filter(|token| token.may_pay || is_read) {
-        let response = match token.count_request() {
+        let connection = request.extensions().get::<ConnectionInfo>().expect("HttpServer adds the extension");
+        let response = match connection.assign_to_own_bank().and_then(|()| token.count_request()) {
             Ok(()) => {
                 request.extensions_mut().insert(Arc::clone(&token));
                 let response = next.run(request).await;

@@ -1,9 +1,10 @@
 //! What a core banking system sends and gets back.
 
-use std::thread;
+use std::{net::SocketAddr, thread};
 
 use meridel_types::{Date, ReceiptFile};
 use serde_json::{Value, json};
+use socket2::{Domain, Socket, Type};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 use crate::fixture::*;
@@ -238,30 +239,58 @@ fn unsafe_configurations_do_not_start() {
     assert_refusal(1, CONFIG, "it belongs to B001ZZT0");
 }
 
-#[apply(register_test!)]
-fn tls_listener_needs_a_trusted_certificate_and_a_token() {
-    let cluster = Cluster::start();
+/// Returns the gateway and its certificate.
+fn start_tls_gateway(cluster: &Cluster, settings: &str) -> (Gateway, rcgen::Certificate) {
     let directory = cluster.devnet.get_node(0).get_directory();
-    let [certified, other] =
-        [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     std::fs::write(directory.join("chain.pem"), certified.cert.pem()).unwrap();
     meridel_keystore::create_private_file(
         &directory.join("key.pem"),
         certified.signing_key.serialize_pem().as_bytes(),
     )
     .unwrap();
-    let config = format!("{CONFIG}certificate = {{ chain = 'chain.pem', key = 'key.pem' }}");
-    let gateway = cluster.try_start_gateway(0, &config).unwrap();
-    let build_caller = |root: &rcgen::Certificate| {
-        let roots = RootCerts::new_with_certs(&[Certificate::from_der(root.der()).to_owned()]);
-        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-        let mut caller = Caller::clone(&gateway);
-        caller.agent = config.tls_config(TlsConfig::builder().root_certs(roots).build()).build().into();
-        caller
-    };
-    let mut caller = build_caller(&certified.cert);
+    let config = format!("{CONFIG}{settings}\ncertificate = {{ chain = 'chain.pem', key = 'key.pem' }}");
+    (cluster.try_start_gateway(0, &config).unwrap(), certified.cert)
+}
+
+fn build_tls_caller(gateway: &Gateway, root: &rcgen::Certificate) -> Caller {
+    let roots = RootCerts::new_with_certs(&[Certificate::from_der(root.der()).to_owned()]);
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    let mut caller = Caller::clone(gateway);
+    caller.agent = config.tls_config(TlsConfig::builder().root_certs(roots).build()).build().into();
+    caller
+}
+
+#[apply(register_test!)]
+fn connections_without_a_token_end_no_request_that_has_one() {
+    let cluster = Cluster::create();
+    let (gateway, certificate) = start_tls_gateway(&cluster, "max_connections = 8");
+    let caller = build_tls_caller(&gateway, &certificate);
+    let address: SocketAddr = caller.url.strip_prefix("https://").unwrap().parse().unwrap();
+    assert_eq!(caller.post_json("wait_ms=0", &build_json("waiting", &[(1, 5)])).status, 202);
+    thread::scope(|scope| {
+        let request =
+            scope.spawn(|| caller.post_json("wait_ms=300000", &build_json("waiting", &[(1, 5)])).status);
+        wait_until(|| gateway.read_log().matches("received a payment").count() == 2);
+        let connect_from = |host| {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into()).unwrap();
+            socket.connect(&address.into()).map(|()| socket).unwrap()
+        };
+        let _silent = Vec::from_iter((2..200).map(connect_from));
+        cluster.start_nodes();
+        assert_eq!(request.join().unwrap(), 200);
+    });
+}
+
+#[apply(register_test!)]
+fn tls_listener_needs_a_trusted_certificate_and_a_token() {
+    let cluster = Cluster::start();
+    let (gateway, certificate) = start_tls_gateway(&cluster, "");
+    let other = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let mut caller = build_tls_caller(&gateway, &certificate);
     assert_eq!(caller.post_json("", &build_json("first", &[(1, 5)])).to_json()["status"], "settled");
-    assert!(build_caller(&other.cert).try_call("/v1/balances", None).is_none());
+    assert!(build_tls_caller(&gateway, &other.cert).try_call("/v1/balances", None).is_none());
 
     let mut plain = caller.clone();
     plain.url = format!("http{}", caller.url.strip_prefix("https").unwrap());
