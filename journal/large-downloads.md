@@ -24,7 +24,7 @@ A node may end other copies in only one attempt of a call, or [a liar ends every
 
 The stream has no way to stop a frame, so the client closes a connection whose large frame no call awaits.
 Extending the timeout of a call that makes progress was rejected: during a halt, one liar could hold any call for 17 minutes. Instead a page of the
-history stays on its connection for the next call. Python's requests have a connection each, and its caller chooses the timeout.
+history stays on its connection for the next call. Python [does the same](bugs/python-download-restarts.md), and both clients treat [large requests](bugs/hedges-share-slow-link.md) alike.
 
 ## The member list
 

@@ -9,6 +9,6 @@
 So a mistake in those rules costs a download, never a wrong list. A download is shared by the clients of a verifier, and outlasts their
 timeouts. The tester's 16 payments now wait 0.2 to 0.3 s. [Large downloads](../large-downloads.md) has the alternatives.
 
-**Cost.** A read with a list that cannot be advanced takes one more read before the download. The Python client still downloads the list in each epoch.
+**Cost.** A read with a list that cannot be advanced takes one more read before the download.
 
 **Tests.** `member_updates.rs` of the client. Its tests of each kind of change and of the shared download failed without the fix. The third guards the fallback.

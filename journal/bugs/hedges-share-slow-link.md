@@ -1,13 +1,17 @@
-# A client's hedges slow its own node on a shared link
+# A client's hedges of a large batch shared its slow link
 
-**Found by** a model tester of the core. With 31 voters on 10 Mbit/s, `meridel submit` on its node's host took 132 s for a file of 1.9 MB, and 58 s if it could reach only that node. It is open.
+**Found by** a model tester of the core. With 31 voters on 10 Mbit/s, `meridel submit` on its node's host took 132 s for a file of 1.9 MB, and 58 s if it could reach only that node.
 
-**Cause.** The hedge delay ignores the size of the request. The uploads to further nodes take the link from the own node, which is sending the same batch to the voters.
+**Cause.** A call could not see that its request was still on the way. Its pings waited behind the upload, so each node looked silent, and the next one got another copy.
 
-**Not tried.** A delay that grows with the size lets a withholding node hold up a large batch for longer than the documented 4 s, also on fast links. One upload at a time needs its progress, which the socket's buffer hides,
-and a node that reads slowly would then hold up the hedges. Both trade a bound under faults for speed without them.
+**Options.** A delay that grows with the size lets a withholding node hold up a large batch on fast links too. One upload at a time lets a node that reads slowly hold up the hedges.
 
-**Since voters [forward large batches](../large-batch-trees.md),** the own node sends two copies instead of 30, and the nodes that the client asks send none again: 5 to 6 s in the simulator, with or without three such copies.
-But the simulator and the lab give clients unlimited links, so the time with a shared one has not been measured again. A hedge delay of 2 us for each byte, within today's limit of 4 s, would leave one upload in that time; it is the next thing to measure.
+**Fix.** Both clients treat a request of 64 KiB or more like a [large response](../large-downloads.md): they measure it, ask another node only every 8 delays while it progresses, and end the copy that is behind.
+`TCP_NOTSENT_LOWAT` keeps the socket from hiding the progress. An upload counts as long again after its last byte, up to 4 s, since the link still carries it. A connection is not dead while it takes an upload.
 
-**Test.** `known_issue_hedges_of_a_large_batch_share_a_slow_link` shows the concurrent uploads, and not the times.
+On 2 Mbit/s, a file of 10,000 rows settles in 18 s from the command line and in 29 s from Python, with its receipt. Each sends about two copies: the second starts while the receipt arrives.
+
+**Cost.** If a node stops while it has more of a large batch to read than the sockets hold, the call asks the next one after up to 2 s instead of 0.2 s. A busy connection cannot be closed, so its copy goes on.
+
+**Tests.** `large_batch_crosses_a_slow_link_about_once` and Python's `test_a_large_request_crosses_a_slow_link_about_once` failed before the fix. `frame-progress.json` has the cases of both clients.
+They replace an expected-to-fail test that allowed only two stalled uploads, which f nodes that stop reading must be able to exceed.

@@ -6,6 +6,7 @@
 
 **Fix.** A node may end other copies in only one attempt of a call, in both clients. [Large downloads](../large-downloads.md) has the design.
 
-**What remains.** Within its one attempt, a liar that sends in bursts can still end several copies.
+**Bursts.** Within its one attempt, a liar could still pause, and send a burst whenever a correct copy had started. So its mean rate since the start must be comparable too.
+The case "a burst after a pause ends none" of `frame-progress.json` shows that in both clients.
 
 **Tests.** `short_invalid_pages_do_not_end_every_correct_download` for the Rust client, and `test_short_invalid_responses_do_not_end_every_correct_download` for Python. Both were seen to fail without the fix.

@@ -114,10 +114,14 @@ def test_fails_over_past_silent_and_lying_nodes(ledger, start_node):
     assert client.build_receipt_file(answer.receipt) == parse_value(meridel.ReceiptFile, ledger.file)
 
 
-def run_call(attempt, nodes):
+def build_call(attempt, nodes, timeout=60):
     membership = EpochChain(Ledger(VECTORS[LEDGERS[0]]).genesis).get_newest()
     context, latency = transport.build_pinning_context(None), hedging.LatencyEstimate(4)
-    return failover.Call(attempt, nodes, context, membership, 60, latency).run()
+    return failover.Call(attempt, nodes, context, membership, timeout, latency)
+
+
+def run_call(attempt, nodes):
+    return build_call(attempt, nodes).run()
 
 
 def test_the_timeout_of_a_call_replaces_no_failure_of_a_node(monkeypatch):
@@ -394,7 +398,7 @@ def test_a_padded_answer_is_refused_before_it_is_decoded(ledger, start_node):
         return raised.value
 
     assert get_failure(20_000).code == "invalid_proof"
-    assert get_failure(transport.MAX_RESPONSE_VALUE_COUNT // 4).code == "too_large"
+    assert get_failure(125_000).code == "too_large"
 
 
 def test_the_value_limit_counts_nested_lists_and_no_text():

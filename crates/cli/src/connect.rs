@@ -38,7 +38,7 @@ pub struct CallArguments {
 impl CallArguments {
     pub fn open_client(&self, config: &ClientConfig) -> Result<Client> {
         let client = Client::new(config.load_options(config.load_verifier()?)?)?;
-        let client = client.with_timeout(Duration::from_secs(self.timeout_s));
+        let client = client.with_timeout(Duration::from_secs(self.timeout_s)).with_awaited_member_download();
         Ok(self.node.map_or_else(|| client.clone(), |bank| client.with_entry_node(bank)))
     }
 }
@@ -68,7 +68,8 @@ impl ClientArguments {
 /// A failure is left for the request to that node to report.
 pub async fn locate_nodes(client: &Client) {
     let client = client.with_default_entry_node().with_timeout(MEMBER_REFRESH_TIMEOUT);
-    if client.get_members().await.is_err() {
+    // While reads have answers, the list is only long, and a copy from each node would delay its download.
+    if client.get_members().await.is_err() && client.get_status().await.is_err() {
         client.fetch_certified_members().await;
     }
 }

@@ -22,6 +22,8 @@ const MAX_CLOCK_SKEW_MS: u64 = 130_000;
 /// The validity that each further attempt adds. After a reset of ledger time, a motion must also expire later than
 /// those whose records the wrong time has deleted. An attempt that is refused for that reason never executes.
 const EXPIRY_EXTENSIONS_MS: [u64; 4] = [MAX_CLOCK_SKEW_MS, DAY_MS, 8 * DAY_MS, MAX_MOTION_VALIDITY_MS];
+/// A longer member list would delay a freeze, so only the voters check the key then.
+const MAX_CHECKED_MEMBER_COUNT: u32 = 128;
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
@@ -68,20 +70,23 @@ pub async fn change_freeze(arguments: FreezeArguments, should_freeze: bool, outp
     // A passphrase prompt takes time, so it comes before the read.
     let key = StoredKey::read(&arguments.key)?.unlock(arguments.passphrase_file.as_deref())?.into_handle()?;
     let bank = client.get_bank();
-    let read = client.read_state(Some(bank), true).await?;
+    let read = client.read_state(Some(bank), false).await?;
     let action = match should_freeze {
         true => MotionAction::Freeze { bank },
         false => MotionAction::Unfreeze { bank, position: read.controls.freeze_position.unwrap_or_default() },
     };
-    let record = read.members.iter().find(|record| record.member.bank == bank);
-    ensure!(
-        record.is_some_and(|record| action
-            .list_approval_keys(&record.member)
-            .any(|other| other == key.get_public_key())),
-        "{} is not the current {} key of {bank}",
-        arguments.key.display(),
-        if should_freeze { "governance or payment" } else { "governance" }
-    );
+    if read.proof.state.member_count <= MAX_CHECKED_MEMBER_COUNT {
+        let members = client.get_members().await?;
+        let record = members.iter().find(|record| record.member.bank == bank);
+        let is_current =
+            |member| action.list_approval_keys(member).any(|other| other == key.get_public_key());
+        ensure!(
+            record.is_some_and(|record| is_current(&record.member)),
+            "{} is not the current {} key of {bank}",
+            arguments.key.display(),
+            if should_freeze { "governance or payment" } else { "governance" }
+        );
+    }
     let (position, freeze_position) = match read.controls.is_frozen() == should_freeze {
         true => (None, read.controls.freeze_position),
         false => {

@@ -103,6 +103,7 @@ pub struct Client {
     pub(crate) timeout: Duration,
     pub(crate) has_failover: bool,
     entry_node: Option<BankId>,
+    pub(crate) awaits_member_download: bool,
 }
 
 impl Client {
@@ -132,7 +133,13 @@ impl Client {
             payment_key: options.payment_key,
             is_refreshing_members: AtomicBool::new(false),
         };
-        Ok(Self { inner: Arc::new(inner), timeout: options.timeout, has_failover: true, entry_node: None })
+        Ok(Self {
+            inner: Arc::new(inner),
+            timeout: options.timeout,
+            has_failover: true,
+            entry_node: None,
+            awaits_member_download: false,
+        })
     }
 
     pub fn from_config_file(path: &Path) -> Result<Self, ClientError> {
@@ -162,7 +169,14 @@ impl Client {
 
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self { timeout, awaits_member_download: false, ..self.clone() }
+    }
+
+    /// Returns a clone whose calls wait past their timeout for a long member list, while it arrives or reads succeed.
+    /// That is for a process that would lose the download by ending. [`Self::with_timeout`] ends it.
+    #[must_use]
+    pub fn with_awaited_member_download(&self) -> Self {
+        Self { awaits_member_download: true, ..self.clone() }
     }
 
     /// Returns a clone that asks only the entry node, once. Answers are still verified.
@@ -327,8 +341,7 @@ impl Client {
         {
             return;
         }
-        let inner = Arc::clone(&self.inner);
-        let client = Self { inner, timeout: DEFAULT_TIMEOUT, has_failover: true, entry_node: None };
+        let client = Self { has_failover: true, entry_node: None, ..self.with_timeout(DEFAULT_TIMEOUT) };
         tokio::spawn(async move {
             if let Err(error) = client.refresh_members().await {
                 tracing::debug!("cannot refresh the member list: {error}");

@@ -1,5 +1,7 @@
 //! One pipelined stream to one node: framing, write coalescing and the matching of responses.
 
+mod upload;
+
 use std::{
     io,
     sync::{Arc, Mutex, MutexGuard},
@@ -19,9 +21,11 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+pub(crate) use self::upload::MAX_SOCKET_BACKLOG_BYTES;
+use self::upload::Uploads;
 use crate::{
     NodeFailure,
-    download::{CURRENT_CALL, CallId, Download, MIN_DOWNLOAD_BYTES},
+    download::{CURRENT_CALL, CallId, Direction, FrameProgress, MIN_DOWNLOAD_BYTES},
 };
 
 /// A node that stops reading costs at most about twice this much memory.
@@ -72,7 +76,8 @@ struct State {
     unsent: Vec<u8>,
     waiters: HashMap<u64, Waiter>,
     /// The large response that is arriving, with its request id.
-    download: Option<(u64, Download)>,
+    download: Option<(u64, FrameProgress)>,
+    uploads: Uploads,
     retained_page: Option<RetainedPage>,
     next_id: u64,
     close_reason: Option<String>,
@@ -98,6 +103,14 @@ impl State {
             waiter.call_id = CURRENT_CALL.try_get().ok();
         }
         Some((page.id, page.receiver))
+    }
+
+    fn find_frame(&mut self, call_id: CallId, now: Instant) -> Option<(u64, FrameProgress)> {
+        let is_of_call = |id| self.waiters.get(&id).is_some_and(|waiter| waiter.call_id == Some(call_id));
+        let download = self.download.as_mut().filter(|(id, _)| is_of_call(*id));
+        let Some((id, progress)) = download else { return self.uploads.find_upload(now, is_of_call) };
+        progress.update_rate(now);
+        Some((*id, *progress))
     }
 
     fn push_request(&mut self, request: Request) -> u64 {
@@ -182,7 +195,7 @@ impl Connection {
         std::mem::forget(guard);
         response.map_err(|_| {
             let state = self.lock_state();
-            // On an open connection, only `abandon_download` drops a waiter.
+            // On an open connection, only `abandon_frame` drops a waiter.
             let Some(reason) = state.close_reason.clone() else { return NodeFailure::Timeout };
             if state.has_opened { NodeFailure::Connection(reason) } else { NodeFailure::Unreachable(reason) }
         })
@@ -199,7 +212,9 @@ impl Connection {
         let (unsent_bytes, is_first) = (state.unsent.len(), state.waiters.is_empty());
         let id = state.push_request(request.clone());
         let earlier_bytes = if is_first { 0 } else { state.largest_request_bytes };
-        state.largest_request_bytes = earlier_bytes.max(state.unsent.len() - unsent_bytes);
+        let total_bytes = state.unsent.len();
+        state.largest_request_bytes = earlier_bytes.max(total_bytes - unsent_bytes);
+        state.uploads.record_request(id, total_bytes - unsent_bytes, total_bytes);
         state.waiters.insert(id, Waiter { sender, call_id: CURRENT_CALL.try_get().ok() });
         drop(state);
         if unsent_bytes == 0 {
@@ -208,21 +223,26 @@ impl Connection {
         Ok(id)
     }
 
-    /// Returns the progress of the large response to `call_id`, if one is arriving.
-    pub fn measure_download(&self, call_id: CallId, now: Instant) -> Option<Download> {
-        let State { download, waiters, .. } = &mut *self.lock_state();
-        let (id, download) = download.as_mut()?;
-        download.update_rate(now);
-        (waiters.get(id)?.call_id == Some(call_id)).then_some(*download)
+    /// Returns the progress of the large request or response of `call_id`, if one is in transit.
+    pub fn measure_frame(&self, call_id: CallId, now: Instant) -> Option<FrameProgress> {
+        self.lock_state().find_frame(call_id, now).map(|(_, progress)| progress)
     }
 
-    /// Fails the request of `call_id` whose large response is arriving.
-    pub fn abandon_download(&self, call_id: CallId) {
-        let State { download, waiters, .. } = &mut *self.lock_state();
-        if let Some((id, _)) = download
-            && waiters.get(id).is_some_and(|waiter| waiter.call_id == Some(call_id))
-        {
-            waiters.remove(id);
+    /// Returns true if a large response makes progress.
+    pub fn is_downloading(&self) -> bool {
+        self.lock_state().download.as_mut().is_some_and(|(_, download)| {
+            download.update_rate(Instant::now());
+            download.is_progressing()
+        })
+    }
+
+    /// Fails the request of `call_id` that has a large frame in transit.
+    pub fn abandon_frame(&self, call_id: CallId) {
+        let mut state = self.lock_state();
+        if let Some((id, _)) = state.find_frame(call_id, Instant::now()) {
+            state.waiters.remove(&id);
+            state.push_frame(&ClientFrame::Cancel { id });
+            self.has_unsent.notify_one();
         }
     }
 
@@ -259,11 +279,12 @@ impl Connection {
     /// Returns once the connection is dead. It counts its own wake-ups instead of the time, so that a
     /// pause of this process is not blamed on the connection.
     async fn detect_silence(&self) -> io::Result<std::convert::Infallible> {
-        let (mut receive_time, mut silent_seconds, mut ping_seconds) = (None, 0, 0);
+        let (mut activity, mut silent_seconds, mut ping_seconds) = ((None, None), 0, 0);
         loop {
             sleep(Duration::from_secs(1)).await;
             let mut state = self.lock_state();
-            if std::mem::replace(&mut receive_time, state.receive_time) != state.receive_time {
+            let new_activity = (state.receive_time, state.uploads.get_written_count());
+            if std::mem::replace(&mut activity, new_activity) != new_activity {
                 (silent_seconds, ping_seconds) = (0, 0);
                 continue;
             }
@@ -289,19 +310,34 @@ impl Connection {
         error
     }
 
-    /// Sends everything that was queued during the previous write in one write.
+    /// Sends everything that was queued during the previous write in one write. Only closing the connection stops
+    /// a large request that no call awaits.
     async fn write_frames(
         &self,
         mut writer: impl AsyncWrite + Unpin,
     ) -> io::Result<std::convert::Infallible> {
         let mut buffer = Vec::new();
         loop {
-            std::mem::swap(&mut buffer, &mut self.lock_state().unsent);
+            {
+                let mut state = self.lock_state();
+                std::mem::swap(&mut buffer, &mut state.unsent);
+                state.uploads.record_taken_bytes(buffer.len());
+            }
             if buffer.is_empty() {
                 self.has_unsent.notified().await;
                 continue;
             }
-            writer.write_all(&buffer).await?;
+            let mut unwritten = &buffer[..];
+            while !unwritten.is_empty() {
+                let written_count @ 1.. = writer.write_buf(&mut unwritten).await? else {
+                    return Err(io::ErrorKind::WriteZero.into());
+                };
+                let mut state = self.lock_state();
+                state.uploads.record_written_bytes(written_count);
+                if state.waiters.is_empty() && state.uploads.is_far_from_end() {
+                    return Err(io::Error::other("closed to end a large request that no call awaits"));
+                }
+            }
             writer.flush().await?;
             buffer.clear();
         }
@@ -350,7 +386,8 @@ impl Connection {
         while let Some(remaining_bytes @ 1..) = length.checked_sub(buffer.len()) {
             {
                 let (now, State { download, waiters, .. }) = (Instant::now(), &mut *self.lock_state());
-                let (_, download) = download.get_or_insert((id, Download::new(now, remaining_bytes)));
+                let (_, download) = download
+                    .get_or_insert((id, FrameProgress::new(Direction::Download, now, remaining_bytes)));
                 download.remaining_bytes = remaining_bytes;
                 download.update_rate(now);
                 if waiters.is_empty() && download.is_far_from_end() {

@@ -105,6 +105,14 @@ impl Client {
                 let mut detour = Detour { client: self, shape, taken: None };
                 let result = self.submit_to_entry_node(batch, &answering_node, Some(&mut detour)).await;
                 answering_node.get().inspect(|bank| detour.record_answer(**bank, own_node));
+                if let Some(&bank) = answering_node.get().filter(|bank| is_chained && **bank != own_node) {
+                    lock_selector(selector).record_overtaken_link(
+                        start_time,
+                        bank,
+                        list_rivals,
+                        Instant::now(),
+                    );
+                }
                 result
             }
         };

@@ -28,6 +28,8 @@ const OVERTAKE_FACTOR: u32 = 2;
 const MARGIN: Duration = Duration::from_millis(10);
 /// The pause between comparisons doubles within these limits, until the entry node has become slower again.
 const PAUSE_LIMITS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(32));
+/// The longest hedge delay.
+const MIN_OVERTAKEN_WAIT: Duration = Duration::from_secs(4);
 
 /// Identifies the samples of one comparison, or of the time between two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +94,8 @@ pub(crate) struct EntrySelector {
     absence: Duration,
     /// The last move from or to the own node.
     moved_time: Option<Instant>,
+    /// When another node last answered a link that the own node had held for long.
+    overtaken_time: Option<Instant>,
 }
 
 /// Returns the second highest of `SAMPLE_COUNT` latencies.
@@ -121,6 +125,7 @@ impl EntrySelector {
             next_sample_time: now,
             absence: PAUSE_LIMITS.0,
             moved_time: None,
+            overtaken_time: None,
         }
     }
 
@@ -317,6 +322,28 @@ impl EntrySelector {
             && rivals.contains(&answering_node)
         {
             self.move_batches(answering_node, &rivals, now);
+        }
+    }
+
+    /// Runs when `answering_node` has answered a link of a chain that was sent to the own node at `start_time`.
+    ///
+    /// No comparison finds a node that delays a chain, since a rival lacks the predecessor of each copy. One long wait
+    /// can be an outage of the ledger, so the batches move at the second.
+    pub fn record_overtaken_link(
+        &mut self,
+        start_time: Instant,
+        answering_node: BankId,
+        list_rivals: impl FnOnce() -> Vec<BankId>,
+        now: Instant,
+    ) {
+        if now < start_time + MIN_OVERTAKEN_WAIT || self.overtaken_time.is_some_and(|time| start_time < time)
+        {
+            return;
+        }
+        let is_repeated =
+            self.overtaken_time.replace(now).is_some_and(|time| start_time < time + MIN_OVERTAKEN_WAIT);
+        if is_repeated && self.chain_rate.fits_one_substitute(now) {
+            self.record_silence(answering_node, list_rivals, now);
         }
     }
 
@@ -546,6 +573,28 @@ mod tests {
                 simulation.now,
             );
             assert_eq!(simulation.select_node(600).substitute, expected_substitute);
+        }
+    }
+
+    #[test]
+    fn a_chain_leaves_a_node_at_which_it_is_overtaken_twice_in_a_row() {
+        // The start and the end of each overtaken link in seconds, and whether the batches move.
+        for (waits_s, expected) in [
+            (&[(0, 8), (9, 17)][..], true),
+            (&[(0, 8), (1, 8), (3, 9)], false),
+            (&[(0, 8), (20, 28)], false),
+            (&[(0, 3), (4, 7), (8, 11)], false),
+        ] {
+            let mut simulation = Simulation::new();
+            simulation.send_batches(1, |_, _| Some(20));
+            let origin = simulation.now;
+            for (start_s, end_s) in waits_s {
+                let [start_time, now] =
+                    [start_s, end_s].map(|seconds| origin + Duration::from_secs(*seconds));
+                let list_rivals = || (1..4).map(get_bank).collect();
+                simulation.selector.record_overtaken_link(start_time, get_bank(2), list_rivals, now);
+            }
+            assert_eq!(simulation.selector.substitute, expected.then(|| get_bank(2)), "{waits_s:?}");
         }
     }
 }

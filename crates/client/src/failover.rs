@@ -10,7 +10,7 @@ use crate::{
     Client, ClientError, NodeFailure,
     chain_table::{ChainLink, Route},
     connection::Liveness,
-    download::{CURRENT_CALL, CallId, Download, RATE_INTERVAL},
+    download::{CURRENT_CALL, CallId, FrameProgress, RATE_INTERVAL},
     entry_routing::Detour,
     failover_window::{Admission, FailoverPermit, FailoverWindow},
     hedging::{CallKind, HedgeTimer},
@@ -28,7 +28,7 @@ pub(crate) const TICKS_PER_DELAY: u32 = 8;
 struct NodeAttempts {
     index: usize,
     is_waiting: bool,
-    /// Set once the call has abandoned the response, so that the failure starts no other attempt.
+    /// Set once the call has abandoned a large frame, so that the failure starts no other attempt.
     is_superseded: bool,
     /// The start of the one attempt in which the node may supersede others. A liar declares a new remainder in each.
     superseding_attempt_time: Option<Instant>,
@@ -201,19 +201,19 @@ impl Schedule<'_> {
             .unwrap_or(tick)
     }
 
-    /// Returns whether a large response makes progress, and the slots of the attempts whose response another supersedes.
-    fn compare_downloads(&mut self, call_id: CallId, now: Instant) -> (bool, Vec<usize>) {
+    /// Returns whether a large frame makes progress, and the slots of the attempts whose copy another supersedes.
+    fn compare_frames(&mut self, call_id: CallId, now: Instant) -> (bool, Vec<usize>) {
         let awaited = self.attempts.iter().enumerate().filter(|(_, attempts)| attempts.is_waiting);
-        let downloads: Vec<(usize, Download)> = awaited
+        let frames: Vec<(usize, FrameProgress)> = awaited
             .filter_map(|(slot, attempts)| {
-                Some((slot, self.nodes[attempts.index].measure_download(call_id, now)?))
+                Some((slot, self.nodes[attempts.index].measure_frame(call_id, now)?))
             })
             .collect();
         let mut superseded_slots = Vec::new();
-        for (slot, download) in &downloads {
-            let superseding = downloads.iter().find(|(other_slot, other)| {
+        for (slot, frame) in &frames {
+            let superseding = frames.iter().find(|(other_slot, other)| {
                 let attempts = &self.attempts[*other_slot];
-                other.supersedes(download)
+                other.supersedes(frame)
                     && attempts.superseding_attempt_time.is_none_or(|time| time == attempts.attempt_time)
             });
             if let Some((other_slot, _)) = superseding {
@@ -222,7 +222,7 @@ impl Schedule<'_> {
                 superseded_slots.push(*slot);
             }
         }
-        (downloads.iter().any(|(_, download)| download.is_progressing()), superseded_slots)
+        (frames.iter().any(|(_, frame)| frame.is_progressing()), superseded_slots)
     }
 
     /// Picks `index`, else the next untried node, else the one that failed longest ago.
@@ -296,8 +296,8 @@ impl Schedule<'_> {
 impl Client {
     /// Runs `attempt` on the entry node. It adds the next node at once when an attempt fails, when
     /// the awaited nodes are silent, and when [`HedgeTimer`] says so. `attempt` includes the
-    /// verification, so a node that stalls it delays no other node's answer. While a large response
-    /// arrives, it adds nodes at the longest interval, and ends the attempts whose copy is behind.
+    /// verification, so a node that stalls it delays no other node's answer. While a large request or
+    /// response is in transit, it adds nodes at the longest interval, and ends the attempts whose copy is behind.
     ///
     /// A batch that a responsive node delays or refuses as overloaded needs a permit of the
     /// [`FailoverWindow`] to go further. If no node holds it, congestion ends the call with that refusal.
@@ -369,10 +369,10 @@ impl Client {
                 gate.permit.take_if(|_| is_following);
                 (tick_time, retry_time) = (now + tick, (!is_following && running.is_empty()).then_some(now));
             }
-            let (is_downloading, superseded_slots) = schedule.compare_downloads(call_id, now);
+            let (is_transferring, superseded_slots) = schedule.compare_frames(call_id, now);
             for slot in superseded_slots {
                 let node = &schedule.nodes[schedule.attempts[slot].index];
-                node.abandon_download(call_id);
+                node.abandon_frame(call_id);
                 schedule.attempts[slot].is_superseded = true;
             }
             if schedule.attempts.is_empty() {
@@ -409,7 +409,7 @@ impl Client {
                 retry_time = Some(tick_time);
             } else if retry_time.take_if(|time| now >= *time).is_some() || (is_forced && gate.try_open(now)) {
                 started = schedule.start_attempt(gate.take_node_index(&schedule), now);
-            } else if now >= tick_time && is_downloading {
+            } else if now >= tick_time && is_transferring {
                 if timer.is_hedge_overdue(now, delay) && gate.try_open(now) {
                     let fallback_index =
                         hedging.get_fallback_node().and_then(|bank| schedule.find_untried_index(bank));
@@ -456,7 +456,7 @@ impl Client {
                 Some((slot, bank, result)) = running.next() => match result {
                     Ok(answer) => {
                         if !running.is_empty() {
-                            schedule.attempts.iter().for_each(|attempts| schedule.nodes[attempts.index].abandon_download(call_id));
+                            schedule.attempts.iter().for_each(|attempts| schedule.nodes[attempts.index].abandon_frame(call_id));
                         }
                         gate.record_answer((slot > 0).then(|| schedule.attempts[slot].index), last_attempt_time);
                         link.iter().for_each(|link| link.update_route(|route| route.answering_node = Some(bank)));

@@ -3,12 +3,13 @@
 //! Every change of a member is among the last entries of an epoch. The client applies those to its list, and accepts
 //! the result only if it has the read's certified `members_hash`. Otherwise it downloads the list, once for all callers.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use meridel_types::{
     Decision, Entry, EntryBody, EpochLink, Hash, KeyRole, LedgerCommitment, MemberRecord, MemberStatus,
     MotionAction, Nonce, ReadQuery, compute_members_hash,
 };
+use tokio::time::timeout_at;
 
 use crate::{Client, ClientError, MemberList, NodeFailure, VerifiedRead};
 
@@ -92,24 +93,33 @@ async fn check_members_hash(members: Vec<MemberRecord>, expected: Hash) -> Optio
 impl Client {
     /// Answers a `query` that includes the members.
     pub(crate) async fn read_with_members(&self, query: ReadQuery) -> Result<VerifiedRead, ClientError> {
-        // A stale list may have become long.
-        let is_short = self.inner.verifier.get_member_list().members.len() < MIN_LONG_LIST_COUNT;
-        if !self.has_failover || (is_short && !self.are_members_stale()) {
+        if !self.has_failover {
             return self.run_read(query).await;
         }
-        let deadline = tokio::time::Instant::now() + self.timeout;
+        // Only a read shows how long the list has become.
+        let mut deadline = tokio::time::Instant::now() + self.timeout;
         let read = self.run_read(ReadQuery { include_members: false, ..query }).await?;
         let list = self.inner.verifier.get_member_list();
         if let Some(members) = check_members_hash(list.members.clone(), read.proof.state.members_hash).await {
             return Ok(self.attach_members(read, members).await);
         }
-        let update = async {
+        let member_count = read.proof.state.member_count;
+        let mut update = pin!(async {
             let guard = Arc::clone(&self.inner.verifier.member_update).lock_owned().await;
             let client = self.clone();
             // It outlasts a caller that stops waiting, so that the next one does not start again.
             tokio::spawn(async move { (Box::pin(client.update_long_list(read, query)).await, guard).0 }).await
-        };
-        tokio::time::timeout_at(deadline, update).await.ok().and_then(Result::ok).unwrap_or_else(|| {
+        });
+        let mut result = timeout_at(deadline, &mut update).await;
+        while result.is_err() && self.awaits_member_download && member_count as usize >= MIN_LONG_LIST_COUNT {
+            if !self.inner.nodes.get_nodes().iter().any(|node| node.is_downloading()) {
+                self.run_read(ReadQuery::new(Nonce::generate(), None)).await?;
+            }
+            tracing::warn!("the list of {member_count} members is still being downloaded");
+            deadline = tokio::time::Instant::now() + self.timeout;
+            result = timeout_at(deadline, &mut update).await;
+        }
+        result.ok().and_then(Result::ok).unwrap_or_else(|| {
             let nodes = self.inner.nodes.get_nodes();
             let bank = nodes[self.find_entry_index(&nodes)?].get_bank();
             Err(ClientError::Unknown { failures: vec![(bank, NodeFailure::Timeout)] })

@@ -28,8 +28,8 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{
     NodeFailure,
-    connection::{Connection, Liveness},
-    download::{CallId, Download},
+    connection::{Connection, Liveness, MAX_SOCKET_BACKLOG_BYTES},
+    download::{CallId, FrameProgress},
 };
 
 /// For the name lookup, TCP and TLS together.
@@ -128,15 +128,23 @@ impl Node {
         self.get_connection().compute_check_delay(now, interval)
     }
 
-    /// See [`Connection::measure_download`].
-    pub fn measure_download(&self, call_id: CallId, now: Instant) -> Option<Download> {
-        self.open.lock().expect("no holder panics").as_ref()?.connection.measure_download(call_id, now)
+    /// See [`Connection::measure_frame`].
+    pub fn measure_frame(&self, call_id: CallId, now: Instant) -> Option<FrameProgress> {
+        self.open.lock().expect("no holder panics").as_ref()?.connection.measure_frame(call_id, now)
     }
 
-    /// See [`Connection::abandon_download`].
-    pub fn abandon_download(&self, call_id: CallId) {
+    pub fn is_downloading(&self) -> bool {
+        self.open
+            .lock()
+            .expect("no holder panics")
+            .as_ref()
+            .is_some_and(|open| open.connection.is_downloading())
+    }
+
+    /// See [`Connection::abandon_frame`].
+    pub fn abandon_frame(&self, call_id: CallId) {
         if let Some(open) = &*self.open.lock().expect("no holder panics") {
-            open.connection.abandon_download(call_id);
+            open.connection.abandon_frame(call_id);
         }
     }
 
@@ -205,6 +213,8 @@ async fn open_stream(
 ) -> io::Result<Stream> {
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
+    // Without this option, a large request only seems faster than it is.
+    _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_SOCKET_BACKLOG_BYTES);
     if !target.protect_loopback && is_loopback_address(&target.address) && address.ip().is_loopback() {
         return Ok(Stream::Plain(socket));
     }

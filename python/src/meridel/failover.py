@@ -5,8 +5,8 @@ import queue
 import ssl
 import threading
 import time
-from collections.abc import Callable, Sequence
-from typing import Generic, TypeVar
+from collections.abc import Callable, Hashable, Sequence
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from .errors import BatchCancelledError, MeridelError, NoAnswerError, NodeError, UnreachableError
 from .hedging import (
@@ -27,17 +27,50 @@ Watcher = Callable[[], NoAnswerError | None]
 PERMIT_POLL_SECONDS = 0.05
 RETRY_DELAY_SECONDS = 0.25
 WATCH_INTERVAL_SECONDS = 2.0
+#: Enough for the longest member list at 16 KiB/s.
+MAX_DOWNLOAD_SECONDS = 1800.0
+_MAX_RETAINED_COUNT = 4
 _TRANSIENT_CODES = ("overloaded", "unavailable", "timeout")
 # Only with this message does `unavailable` say that the node has not looked at the request.
 _CATCHING_UP_MESSAGE = "the node is starting or catching up; another node can answer"
+
+
+#: An attempt, and the result queue and the verification lock of its call.
+_RetainedDownload = tuple[Session, queue.Queue[Any], "threading.Lock"]
+
+
+class RetainedDownloads:
+    """The attempts that have outlasted their calls."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._downloads: dict[Hashable, _RetainedDownload] = {}
+
+    def add_download(self, key: Hashable, download: _RetainedDownload) -> None:
+        with self._lock:
+            if key in self._downloads or len(self._downloads) == _MAX_RETAINED_COUNT:
+                self._downloads.pop(key if key in self._downloads else next(iter(self._downloads)))[
+                    0
+                ].cancel()
+            self._downloads[key] = download
+
+    def take_download(self, key: Hashable) -> _RetainedDownload | None:
+        with self._lock:
+            return self._downloads.pop(key, None)
+
+
+class Retention(NamedTuple):
+    downloads: RetainedDownloads
+    #: Equal only for calls that accept the same answers at any time, which a read does not.
+    key: Hashable
 
 
 class Call(Generic[T]):
     """Asks the next node after each failure, and also whenever the hedge delay passes without an answer.
 
     The verification of a response says nothing about the nodes, so it extends the delay. A liar can prolong
-    that without end, so the longest hedge delay still applies. The same holds for a large response that makes
-    progress. Its copies would share the client's link, so the call ends the attempts whose copy is behind.
+    that without end, so the longest hedge delay still applies. The same holds for a large request or response
+    that makes progress. Its copies would share the client's link, so the call ends those that are behind.
 
     `attempt` runs in its own thread for each node, and must verify what it returns. The call ends early when
     more than f voters, or all of `nodes`, refuse with the same code. With a `window`, going on after a delay
@@ -169,27 +202,49 @@ class Call(Generic[T]):
         limit = max(0.75 * self._timeout / max(self._fault_bound, 1), MIN_HEDGE_DELAY_SECONDS)
         return min(delay, limit)
 
-    def _compare_downloads(self, now: float) -> bool:
-        """Cancels the superseded downloads, and returns True if one makes progress."""
-        downloads = {session: download for session in self._active if (download := session.download)}
-        for download in downloads.values():
-            download.update_rate(now)
-        for session in sorted(downloads, key=lambda session: -downloads[session].remaining_bytes):
+    def _compare_frames(self, now: float) -> bool:
+        """Cancels the superseded copies of large frames, and returns True if one makes progress."""
+        frames = {session: frame for session in self._active if (frame := session.progress)}
+        for frame in frames.values():
+            frame.update_rate(now)
+        frames = {session: frame for session, frame in frames.items() if not frame.has_ended(now)}
+        for session in sorted(frames, key=lambda session: -frames[session].remaining_bytes):
             candidates = (
                 other
-                for other, download in downloads.items()
+                for other, frame in frames.items()
                 if other is not session
-                and download.supersedes(downloads[session])
+                and frame.supersedes(frames[session])
                 and self._superseding_sessions.get(other.node.bank, other) is other
             )
             if superseding := next(candidates, None):
                 self._superseding_sessions[superseding.node.bank] = superseding
-                del downloads[session]
+                del frames[session]
                 session.cancel()
                 self._active.remove(session)
                 self._idle.append((now + RETRY_DELAY_SECONDS, session.node))
                 self._has_ambiguous_failure = True
-        return any(download.is_progressing() for download in downloads.values())
+        return any(frame.is_progressing() for frame in frames.values())
+
+    def _detach_download(self) -> Session | None:
+        """Returns the attempt with a large frame that is closest to its end, if one makes progress."""
+        remainders = {
+            session: (frame.is_upload, frame.remaining_bytes)
+            for session in self._active
+            if (frame := session.progress)
+            and frame.is_progressing()
+            and not frame.has_ended(time.monotonic())
+        }
+        remainders |= {session: (False, 0) for session in self._active if session.is_verifying}
+        if session := min(remainders, key=remainders.__getitem__, default=None):
+            self._active.remove(session)
+            session.deadline = time.monotonic() + MAX_DOWNLOAD_SECONDS
+        return session
+
+    def _resume_download(self, download: _RetainedDownload) -> None:
+        session, self._results, self._verification_lock = download
+        # The earlier attempt may have got the batch ordered.
+        self._active, self._has_ambiguous_failure, self._attempt_time = {session}, True, time.monotonic()
+        self._idle = collections.deque(entry for entry in self._idle if entry[1].bank != session.node.bank)
 
     def _record_answer(self) -> None:
         latency = time.monotonic() - self._attempt_time
@@ -197,19 +252,25 @@ class Call(Generic[T]):
         if self._window:
             self._window.record_answer(self._permit, latency)
 
-    def run(self, watcher: Watcher | None = None) -> T:
-        """Calls `watcher` periodically, in a thread of its own, while there is no answer."""
+    def run(self, watcher: Watcher | None = None, retention: Retention | None = None) -> T:
+        """Calls `watcher` periodically, in a thread of its own, while there is no answer.
+
+        With `retention`, a large frame in transit at the timeout goes on for the next call with its key.
+        """
+        hedge_time, is_hedge = 0.0, False
+        if retention and (download := retention.downloads.take_download(retention.key)):
+            self._resume_download(download)
+            hedge_time, is_hedge = time.monotonic() + MIN_HEDGE_DELAY_SECONDS, True
         if watcher:
             threading.Thread(target=self._run_watcher, args=(watcher,), daemon=True).start()
-        hedge_time, is_hedge = 0.0, False
         try:
             while (now := time.monotonic()) < self._deadline:
-                is_downloading = self._compare_downloads(now)
+                is_transferring = self._compare_frames(now)
                 start_time = max(hedge_time, self._idle[0][0]) if self._idle else self._deadline
                 if start_time <= now:
                     hedge_time = now + self._limit_hedge_delay(self._latency.compute_hedge_delay())
                     latest_time = self._attempt_time + self._limit_hedge_delay(MAX_HEDGE_DELAY_SECONDS)
-                    is_busy = self._verification_lock.locked() or (is_downloading and is_hedge)
+                    is_busy = self._verification_lock.locked() or (is_transferring and is_hedge)
                     if is_busy and now < latest_time:
                         hedge_time = min(hedge_time, latest_time)
                         continue
@@ -221,7 +282,7 @@ class Call(Generic[T]):
                     else:
                         hedge_time = now + PERMIT_POLL_SECONDS
                     continue
-                check_time = now + RATE_INTERVAL_SECONDS / (4 if is_downloading else 1)
+                check_time = now + RATE_INTERVAL_SECONDS / (4 if is_transferring else 1)
                 try:
                     item = self._results.get(timeout=min(start_time, self._deadline, check_time) - now)
                 except queue.Empty:
@@ -236,6 +297,10 @@ class Call(Generic[T]):
                 if session in self._active and time.monotonic() < self._deadline:
                     self._record_failure(session, result)
                     hedge_time, is_hedge = 0.0, False
+            if retention and (retained := self._detach_download()):
+                retention.downloads.add_download(
+                    retention.key, (retained, self._results, self._verification_lock)
+                )
             raise self._build_error("timeout", f"no verified answer within {self._timeout} s")
         finally:
             for session in self._active:

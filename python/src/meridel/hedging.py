@@ -9,7 +9,12 @@ MAX_HEDGE_DELAY_SECONDS = 4.0
 MIN_WINDOW_SIZE = 4
 MIN_DOWNLOAD_BYTES = 64 << 10
 RATE_INTERVAL_SECONDS = 0.5
-# A slower download delays no hedge, and ends no other download.
+# A socket takes a request in steps of 64 KiB.
+_UPLOAD_RATE_INTERVAL_SECONDS = 1.0
+# An upload lasts as long again after its last byte is written, up to this time: the link still carries it,
+# and the node may need the same link to pass it on.
+_MAX_UPLOAD_EXTENSION_SECONDS = 4.0
+# A slower frame delays no hedge, and ends no other copy.
 _MIN_BYTES_PER_SECOND = 16 << 10
 _INITIAL_LATENCY_SECONDS_PER_VOTER = 0.001
 _SMOOTHING_FACTOR = 1 / 8
@@ -33,33 +38,45 @@ class LatencyEstimate:
         return min(max(delay, MIN_HEDGE_DELAY_SECONDS), MAX_HEDGE_DELAY_SECONDS)
 
 
-class Download:
-    """The progress of a large response. Its reader lowers `remaining_bytes`, and the call does the rest."""
+class FrameProgress:
+    """Of a large request or response. Its thread lowers `remaining_bytes`, and the call does the rest."""
 
-    def __init__(self, remaining_bytes: int) -> None:
-        self.remaining_bytes = remaining_bytes
-        self._interval_start = time.monotonic(), remaining_bytes
-        # In bytes per second, during the last complete interval.
-        self._rate: float | None = None
+    def __init__(self, is_upload: bool, now: float, remaining_bytes: int) -> None:
+        self.is_upload, self.remaining_bytes = is_upload, remaining_bytes
+        self._start = self._interval_start = now, remaining_bytes
+        # In bytes per second, during the last complete interval and up to its end.
+        self._rates: tuple[float, float] | None = None
+        self._end_time: float | None = None
 
     def update_rate(self, now: float) -> None:
-        (start_time, start_bytes), remaining_bytes = self._interval_start, self.remaining_bytes
-        if now >= start_time + RATE_INTERVAL_SECONDS:
-            self._rate = (start_bytes - remaining_bytes) / (now - start_time)
+        remaining_bytes = self.remaining_bytes
+
+        def compute_rate(start_time: float, start_bytes: int) -> float:
+            return (start_bytes - remaining_bytes) / (now - start_time)
+
+        interval = _UPLOAD_RATE_INTERVAL_SECONDS if self.is_upload else RATE_INTERVAL_SECONDS
+        if remaining_bytes == 0 and self.is_upload:
+            self._end_time = self._end_time or now + min(now - self._start[0], _MAX_UPLOAD_EXTENSION_SECONDS)
+        elif now >= self._interval_start[0] + interval:
+            self._rates = compute_rate(*self._interval_start), compute_rate(*self._start)
             self._interval_start = now, remaining_bytes
 
+    def has_ended(self, now: float) -> bool:
+        return self._end_time is not None and now >= self._end_time
+
     def is_progressing(self) -> bool:
-        """A download has its first interval to show its rate."""
-        return self._rate is None or self._rate >= _MIN_BYTES_PER_SECOND
+        """A frame has its first interval to show its rate."""
+        return self._rates is None or self._rates[0] >= _MIN_BYTES_PER_SECOND
 
-    def supersedes(self, other: "Download") -> bool:
-        """The download that is closest to its end is never superseded, so a pause loses no bytes.
+    def supersedes(self, other: "FrameProgress") -> bool:
+        """The copy that is closest to its end is never superseded, so a pause loses no bytes.
 
-        To supersede a correct node, a liar must keep sending at half its rate, and so use up its remainder.
+        To supersede a correct node, a liar must have kept half its rate from the start, and so uses up its
+        remainder.
         """
-        if self._rate is None or other._rate is None:
+        if self._rates is None or other._rates is None or self.is_upload != other.is_upload:
             return False
-        is_comparable = self._rate >= max(_MIN_BYTES_PER_SECOND, other._rate / 2)
+        is_comparable = min(self._rates) >= max(_MIN_BYTES_PER_SECOND, other._rates[0] / 2)
         return is_comparable and self.remaining_bytes < other.remaining_bytes
 
 

@@ -95,13 +95,20 @@ def _verify_checkpoint(content: bytes, chain_id: bytes) -> int:
     return checkpoint.epoch
 
 
+def _read_link_page(directory: Path, epoch: int) -> tuple[EpochLink, ...]:
+    with contextlib.suppress(FileNotFoundError, InvalidDataError):
+        return decode(tuple[EpochLink, ...], (directory / f"epoch-links-{epoch:010}.bin").read_bytes()[1:])
+    return ()
+
+
 def _store_links(directory: Path, links: tuple[EpochLink, ...]) -> None:
     """Each page starts at the epoch where the one before it ends."""
     epoch = 0
     while epoch < len(links):
-        path, stored_count = directory / f"epoch-links-{epoch:010}.bin", 0
-        with contextlib.suppress(FileNotFoundError, InvalidDataError):
-            stored_count = len(decode(tuple[EpochLink, ...], path.read_bytes()[1:]))
+        path, stored_count = (
+            directory / f"epoch-links-{epoch:010}.bin",
+            len(_read_link_page(directory, epoch)),
+        )
         if stored_count == 0:
             _replace_file(path, _FILE_VERSION + encode(tuple[EpochLink, ...], links[epoch:]))
             return
@@ -127,6 +134,14 @@ class MemberFile:
         except InvalidDataError as error:
             raise InvalidDataError(error.code, f"cannot load {self._checkpoint_path}: {error}") from None
         return known[1]
+
+    def load_links(self, chain: EpochChain) -> None:
+        """Verifies and adds the stored links. The nodes supply those that are missing or damaged."""
+        with contextlib.suppress(OSError, InvalidDataError):
+            while links := _read_link_page(self._path.parent, epoch := chain.get_newest().epoch):
+                chain.add_links(links)
+                if chain.get_newest().epoch == epoch:
+                    return
 
     def write_epochs(self, chain: EpochChain) -> None:
         """Does nothing if the same or a later epoch is stored."""

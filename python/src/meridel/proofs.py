@@ -114,6 +114,10 @@ def _verify_freshness(proof: ReadProof, nonce: bytes) -> None:
     check_proof(is_linked, "the certified block does not descend from the block that covers the nonce")
 
 
+def compute_members_hash(members: tuple[MemberRecord, ...]) -> bytes:
+    return compute_digest("meridel/members/1", encode(tuple[MemberRecord, ...], members))
+
+
 def verify_read(proof: ReadProof, query: ReadQuery, membership: Membership) -> None:
     membership.verify_commit(proof.certificate)
     _verify_freshness(proof, query.nonce)
@@ -133,7 +137,7 @@ def verify_read(proof: ReadProof, query: ReadQuery, membership: Membership) -> N
         (proof.members is not None) == query.include_members, "members does not match include_members"
     )
     if proof.members is not None:
-        members_hash = compute_digest("meridel/members/1", encode(tuple[MemberRecord, ...], proof.members))
+        members_hash = compute_members_hash(proof.members)
         check_proof(members_hash == state.members_hash, "the members are not the certified ones")
     has_queue = query.include_queue and proof.accounts is not None
     check_proof((proof.queue is not None) == has_queue, "queue does not match include_queue")

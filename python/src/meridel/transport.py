@@ -13,6 +13,7 @@ import ssl
 import tempfile
 import threading
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
@@ -25,7 +26,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from .codec import parse_json, report_malformed
 from .errors import NodeError, UnreachableError
 from .formats import Member
-from .hedging import MIN_DOWNLOAD_BYTES, Download
+from .hedging import MIN_DOWNLOAD_BYTES, FrameProgress
 
 T = TypeVar("T")
 
@@ -39,6 +40,8 @@ MAX_RESPONSE_VALUE_COUNT = 500_000
 _MAX_REFUSAL_BYTES = 64 << 10
 # A read returns only when it is complete, so this is the resolution of a download's progress.
 _READ_BYTES = 4 << 10
+_WRITE_BYTES = 16 << 10
+_MAX_SOCKET_BACKLOG_BYTES = 64 << 10
 # For TCP and TLS at one address of a name that has further ones.
 ADDRESS_TIMEOUT_SECONDS = 1.0
 _CANCELLATION_POLL_SECONDS = 0.05
@@ -126,7 +129,9 @@ def _check_pinned_key(connection: ssl.SSLSocket, node: Node) -> None:
 
 
 def _read_body(
-    response: http.client.HTTPResponse, max_bytes: int = MAX_RESPONSE_BYTES, download: Download | None = None
+    response: http.client.HTTPResponse,
+    max_bytes: int = MAX_RESPONSE_BYTES,
+    download: FrameProgress | None = None,
 ) -> bytes:
     """Stops just past the limit. `read(count)` would not, for a chunk with a negative size."""
     content, buffer = bytearray(), memoryview(bytearray(_READ_BYTES))
@@ -154,9 +159,9 @@ class Session:
         self, node: Node, pinning_context: ssl.SSLContext, deadline: float, verification_lock: threading.Lock
     ) -> None:
         self.node = node
-        self.download: Download | None = None
-        """Set while a large response arrives."""
-        self._pinning_context, self._deadline = pinning_context, deadline
+        self.progress: FrameProgress | None = None
+        """Set from the start of a large request to its response, and while a large response arrives."""
+        self._pinning_context, self.deadline = pinning_context, deadline
         self._verification_lock, self._is_verifying = verification_lock, False
         self._lock = threading.Lock()
         self._socket: socket.socket | None = None
@@ -172,6 +177,10 @@ class Session:
         self._is_verifying = self._verification_lock.acquire()
         if self._is_cancelled:
             raise NodeError("unavailable", "the call has ended")
+
+    @property
+    def is_verifying(self) -> bool:
+        return self._is_verifying
 
     def end_verification(self) -> None:
         if self._is_verifying:
@@ -209,7 +218,7 @@ class Session:
         raise UnreachableError("unavailable", f"{host} has no address")
 
     def _get_remaining_time(self) -> float:
-        return max(self._deadline - time.monotonic(), 0.001)
+        return max(self.deadline - time.monotonic(), 0.001)
 
     def _connect_socket(self, connection: socket.socket, address: tuple[Any, ...], timeout: float) -> None:
         """`cancel` cannot interrupt a blocking `connect`, which keeps its descriptor until the deadline."""
@@ -257,6 +266,21 @@ class Session:
                 self._socket.close()
             self._socket = None
 
+    def _track_upload(self, connection: socket.socket, content: bytes) -> bytes | Iterator[bytes]:
+        if len(content) < MIN_DOWNLOAD_BYTES:
+            return content
+        # Without this option, the request only seems faster than it is.
+        with contextlib.suppress(AttributeError, OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_SOCKET_BACKLOG_BYTES)
+        progress = self.progress = FrameProgress(True, time.monotonic(), len(content))
+
+        def list_chunks() -> Iterator[bytes]:
+            for offset in range(0, len(content), _WRITE_BYTES):
+                yield content[offset : offset + _WRITE_BYTES]
+                progress.remaining_bytes = max(len(content) - offset - _WRITE_BYTES, 0)
+
+        return list_chunks()
+
     def send_request(self, path: str, body: str | None = None, max_bytes: int = MAX_RESPONSE_BYTES) -> bytes:
         """POSTs `body`, or GETs if it is None. It follows no redirect and uses no proxy."""
         self.end_verification()
@@ -267,12 +291,17 @@ class Session:
             with contextlib.ExitStack() as stack:
                 connection = http.client.HTTPConnection("")
                 connection.sock = self.open_connection(stack)
-                connection.request("GET" if body is None else "POST", path, body, headers)
+                stack.callback(setattr, self, "progress", None)
+                if body is None:
+                    connection.request("GET", path, headers=headers)
+                else:
+                    headers["Content-Length"] = str(len(content := body.encode()))
+                    connection.request("POST", path, self._track_upload(connection.sock, content), headers)
                 response = stack.enter_context(connection.getresponse())
                 length = max_bytes if response.length is None else response.length
-                self.download = Download(length) if length >= MIN_DOWNLOAD_BYTES else None
-                stack.callback(setattr, self, "download", None)
-                content = _read_body(response, max_bytes, self.download)
+                is_large = length >= MIN_DOWNLOAD_BYTES
+                self.progress = FrameProgress(False, time.monotonic(), length) if is_large else None
+                content = _read_body(response, max_bytes, self.progress)
         except (OSError, ValueError, http.client.HTTPException) as error:
             raise NodeError("unavailable", f"{self.node.address}: {error!r:.200}") from error
         if len(content) > max_bytes:

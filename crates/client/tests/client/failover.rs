@@ -3,18 +3,18 @@ use std::{
     time::Duration,
 };
 
-use meridel_client::{Client, ClientError, ClientOptions, NodeFailure};
+use meridel_client::{Client, ClientError, ClientOptions, DEFAULT_HEDGE_DELAY, NodeFailure};
 use meridel_types::{
-    ErrorCode,
-    api::{ClientFrame, Response, STREAM_PREAMBLE, ServerFrame},
+    ErrorCode, SignedBatch,
+    api::{ClientFrame, Response, ServerFrame},
     encode,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpListener,
+    net::{TcpSocket, TcpStream},
 };
 
-use crate::mock_node::{MockCluster, Reply, encode_frame, get_bank, wait_until};
+use crate::mock_node::{LONG_DURATION, MockCluster, Reply, encode_frame, get_bank, wait_until};
 
 fn refuse_with(code: ErrorCode) -> Reply {
     Reply::Respond(Response::Error(code.with("refused by the mock")))
@@ -267,27 +267,72 @@ async fn nodes_that_lack_a_committed_entry_are_asked_again() {
     client.poll_history(1).await.unwrap();
 }
 
-/// The other nodes read only the start of each upload, as on a slow link that the first node needs too.
-#[tokio::test]
-#[should_panic(expected = "uploads of one batch are unfinished")]
-async fn known_issue_hedges_of_a_large_batch_share_a_slow_link() {
-    let (cluster, uploads) = (MockCluster::start(7).await, Arc::new(Mutex::new(Vec::new())));
-    cluster.set_behavior(0, |_, _| Reply::Ignore);
-    let mut options = ClientOptions { hedge_delay: Duration::from_millis(20), ..cluster.build_options() };
-    for node in &mut options.nodes[1..] {
-        let (listener, uploads) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::clone(&uploads));
-        node.stream = listener.local_addr().unwrap().to_string();
+/// Routes `addresses` through one link that carries `bytes_per_second` towards the nodes. Returns its byte count.
+fn insert_uplink<'a>(
+    addresses: impl Iterator<Item = &'a mut String>,
+    bytes_per_second: u32,
+) -> Arc<Mutex<usize>> {
+    let (turn, byte_count) = (Arc::new(tokio::sync::Mutex::new(())), Arc::new(Mutex::new(0)));
+    for address in addresses {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(32 << 10).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let target = std::mem::replace(address, socket.local_addr().unwrap().to_string());
+        let (listener, turn, byte_count) =
+            (socket.listen(16).unwrap(), Arc::clone(&turn), Arc::clone(&byte_count));
         tokio::spawn(async move {
-            let mut socket = listener.accept().await.unwrap().0;
-            socket.write_all(&STREAM_PREAMBLE).await.unwrap();
-            socket.read_exact(&mut vec![0; 16 << 10]).await.unwrap();
-            uploads.lock().unwrap().push(socket);
+            while let Ok((client, _)) = listener.accept().await {
+                let (mut client_reader, mut client_writer) = client.into_split();
+                let (mut node_reader, mut node_writer) =
+                    TcpStream::connect(&target).await.unwrap().into_split();
+                tokio::spawn(async move { tokio::io::copy(&mut node_reader, &mut client_writer).await });
+                let (turn, byte_count) = (Arc::clone(&turn), Arc::clone(&byte_count));
+                tokio::spawn(async move {
+                    let mut buffer = vec![0; bytes_per_second as usize / 50];
+                    while let Ok(count @ 1..) = client_reader.read(&mut buffer).await {
+                        let _turn = turn.lock().await;
+                        tokio::time::sleep(Duration::from_secs(count as u64) / bytes_per_second).await;
+                        *byte_count.lock().unwrap() += count;
+                        _ = node_writer.write_all(&buffer[..count]).await;
+                    }
+                });
+            }
         });
     }
-    let (client, batch) =
-        (Client::new(options).unwrap(), cluster.consortium.sign_batch(0, "b", &[(1, 1); 10_000]));
-    tokio::spawn(async move { client.submit_batch(&batch).await });
-    let count_uploads = || uploads.lock().unwrap().len();
-    wait_until(|| count_uploads() > 2).await;
-    assert!(count_uploads() <= 2, "{} uploads of one batch are unfinished", count_uploads());
+    byte_count
+}
+
+fn sign_large_batch(cluster: &MockCluster) -> SignedBatch {
+    let mut batch = cluster.consortium.build_batch(0, "large", &[(1, 1); 10_000]);
+    batch.transfers.iter_mut().for_each(|transfer| transfer.reference = Some("x".repeat(140)));
+    batch.sign(&cluster.consortium.secrets[0].payment_key)
+}
+
+async fn submit_with_default_hedges(cluster: &MockCluster, batch: &SignedBatch) {
+    let options =
+        ClientOptions { hedge_delay: DEFAULT_HEDGE_DELAY, timeout: LONG_DURATION, ..cluster.build_options() };
+    Client::new(options).unwrap().submit_batch(batch).await.unwrap();
+}
+
+#[tokio::test]
+async fn large_batch_crosses_a_slow_link_about_once() {
+    // It takes longer than the longest interval between two hedges.
+    let mut cluster = MockCluster::start(7).await;
+    let byte_count = insert_uplink(cluster.endpoints.iter_mut().map(|node| &mut node.stream), 300_000);
+    let batch = sign_large_batch(&cluster);
+    submit_with_default_hedges(&cluster, &batch).await;
+    let (byte_count, batch_bytes) = (*byte_count.lock().unwrap(), encode(&batch).len());
+    assert!(byte_count < 3 * batch_bytes, "{byte_count} bytes for a batch of {batch_bytes}");
+}
+
+#[tokio::test]
+async fn node_that_reads_a_large_batch_slowly_does_not_hold_the_call() {
+    // Below and above the least rate. The upload would take over 20 s.
+    for bytes_per_second in [2_000, 70_000] {
+        let mut cluster = MockCluster::start(7).await;
+        cluster.set_behavior(0, |_, _| Reply::Ignore);
+        insert_uplink(cluster.endpoints.iter_mut().take(1).map(|node| &mut node.stream), bytes_per_second);
+        submit_with_default_hedges(&cluster, &sign_large_batch(&cluster)).await;
+        assert!(!cluster.list_asked_nodes().contains(&0), "the call has waited for the whole upload");
+    }
 }

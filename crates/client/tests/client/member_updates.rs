@@ -11,7 +11,7 @@ use meridel_types::{
 
 use crate::{
     downloads::Link,
-    mock_node::{MockCluster, get_bank},
+    mock_node::{LONG_DURATION, MockCluster, get_bank},
 };
 
 const MEMBER_COUNT: usize = 130;
@@ -123,4 +123,33 @@ async fn clients_of_a_verifier_share_one_download_that_outlasts_their_timeouts()
     let reads = async { tokio::join!(read_members(), read_members(), read_members()) };
     tokio::time::timeout(Duration::from_secs(30), reads).await.expect("the list arrives");
     assert_eq!(count_downloads(&cluster), 1);
+}
+
+#[tokio::test]
+async fn client_without_any_state_learns_the_length_of_the_list_first() {
+    let cluster = start_cluster().await;
+    assert_current_members(&cluster, &cluster.build_client()).await;
+    let ClientFrame::Request { request: Request::Read(query), .. } = cluster.lock_state().frames[0].1.clone()
+    else {
+        panic!("the first request is no read")
+    };
+    assert!(!query.include_members);
+}
+
+#[tokio::test]
+async fn process_that_would_lose_the_download_waits_for_it_past_its_timeout() {
+    let (mut cluster, timeout) = (start_cluster().await, Duration::from_secs(1));
+    // The list takes 1.7 s.
+    cluster.endpoints.truncate(2);
+    for endpoint in &mut cluster.endpoints {
+        Link::new(40_000).insert_proxy(&mut endpoint.stream).await;
+    }
+    let run_process = async || {
+        let client = cluster.build_client().with_timeout(LONG_DURATION);
+        client.get_status().await.unwrap();
+        client.with_timeout(timeout).with_awaited_member_download().get_members().await
+    };
+    // On a busy machine, a short read can miss that timeout too.
+    let repeat_process = async { while run_process().await.is_err() {} };
+    tokio::time::timeout(LONG_DURATION, repeat_process).await.expect("one call gets the list");
 }
