@@ -1,0 +1,1 @@
+"""Checks of the stated limits on real processes. See docs/limit-check.md."""
