@@ -141,3 +141,11 @@ The tests are `short_epochs_end_the_backoff_and_the_small_blocks_of_an_outage`, 
 Keeping the backoff after a failed view, and raising it at voters whose timer was half over, gave 11 views instead of 14 in a scenario. On top of the fix it gave 35 runs over 3 s instead of 38, and the same longest wait, so it was not kept.
 
 **Remaining.** A handoff to a faulty carrier that reports a queue waits 2.5 s, so an omitted owner's batches still take about 3 s under overload.
+
+## Later campaigns
+
+| Commit | Schedules | Failures |
+|---|---|---|
+| 8d0fccac | The first 100,000 | None |
+| With the [new delay estimates](../quorum-distance.md) | 19,000 | 2 |
+| 2109b320, before its last fix | 4,000 | 81002700 |
