@@ -5,7 +5,7 @@ A model listed the tests that became weaker between 0.4.0 and 0.5.0. Another mod
 | Test | What had changed | Now |
 |---|---|---|
 | `a_padding_leader_is_replaced_without_lanes` | It padded two and four times as much | It has the old input too, after [a fix](bugs/light-padding-leader.md). |
-| `consecutive_epoch_changes_do_not_starve_batches` | The mean of the open batches replaced one sample | Not restored yet. |
+| `consecutive_epoch_changes_do_not_starve_batches` | The mean of the open batches replaced one sample | The old sample passed by its phase: in 0.4.0, 100 samples ranged from 84 to 205, and over two fifths exceeded the limit of 150. Now they range from 71 to 182. Three quarters must be within 150, which 0.4.0 fails, and all within 205. |
 | `groups_follow_the_sites_two_seconds_after_a_start` | A sixth of the proposals could cross sites, with slower packets | It has the old load and allows none again, and passed without a fix. The harder load is a second test. |
 | `known_issue_flooding_leaders_delay_one_bank_for_seconds` | One of three seeds could wait any time | Each must stay under 2 s again: 967, 867 and 1,856 ms. Nothing was fixed for that, and the waits over 0.5 s remain a known issue. |
 | `known_issue_rare_schedules_miss_a_limit_on_progress` | Its nine seeds were dropped | `the_seeds_that_missed_a_limit_in_0_4_0_keep_it` requires all nine to pass, and seed 23240. |

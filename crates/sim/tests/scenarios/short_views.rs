@@ -27,16 +27,20 @@ fn start_relayed_cluster(window: Option<u64>) -> Result<Cluster, Violation> {
 
 #[test]
 fn consecutive_epoch_changes_do_not_starve_batches() -> TestResult {
-    check_backlog_across_epochs(None, 150)
+    let mut open_counts = check_backlog_across_epochs(None, 150)?;
+    open_counts.sort_unstable();
+    assert!(open_counts[74] <= 150 && open_counts[99] <= 205, "too many batches are open: {open_counts:?}");
+    Ok(())
 }
 
 /// Without overlap, blocks of the initial size could not carry the load.
 #[test]
 fn an_epoch_inherits_the_block_budget() -> TestResult {
-    check_backlog_across_epochs(Some(1), 250)
+    check_backlog_across_epochs(Some(1), 250).map(drop)
 }
 
-fn check_backlog_across_epochs(window: Option<u64>, max_mean_count: usize) -> TestResult {
+/// Returns 100 samples of the number of open batches.
+fn check_backlog_across_epochs(window: Option<u64>, max_mean_count: usize) -> Result<Vec<usize>, Violation> {
     let mut cluster = start_relayed_cluster(window)?;
     let (mut motion_count, mut open_counts) = (0, Vec::new());
     for index in 0..BATCH_COUNT {
@@ -58,7 +62,7 @@ fn check_backlog_across_epochs(window: Option<u64>, max_mean_count: usize) -> Te
         mean_count <= max_mean_count,
         "a mean of {mean_count} batches are open in the last second: {open_counts:?}"
     );
-    Ok(())
+    Ok(open_counts)
 }
 
 #[test]

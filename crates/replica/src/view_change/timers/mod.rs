@@ -295,16 +295,12 @@ impl ViewTimers {
         // The last recipients of a slow block see its view end long before their own timer does.
         let is_unproductive = !context.has_lanes && !outcome.has_entries && context.has_pending_block;
         // The first f + 1 complaints end a view, so the voters that were about to complain back off too.
-        for (backoff, was_late, fault_bound) in [
-            (
-                &mut self.commit_backoff,
-                self.has_commit_timer_expired || is_unproductive,
-                if was_slow { 0 } else { fault_bound },
-            ),
-            (&mut self.work_backoff, was_late, fault_bound),
+        for (backoff, was_late, was_slow) in [
+            (&mut self.commit_backoff, self.has_commit_timer_expired || is_unproductive, was_slow),
+            (&mut self.work_backoff, was_late, false),
         ] {
             if was_late {
-                backoff.extend(fault_bound);
+                backoff.extend(fault_bound, was_slow);
             } else if outcome.has_entries && !keeps_backoff {
                 // A view that is handed over early never lasts long enough to reset the backoff.
                 backoff.reduce();

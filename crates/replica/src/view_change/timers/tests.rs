@@ -107,3 +107,24 @@ fn only_lasting_delays_of_own_work_need_a_handover() {
         assert_eq!(needs_handover, expected, "{own_us} {has_queues} {tick_count}");
     }
 }
+
+/// A leader makes its view end late for the voters from which it withholds its block.
+#[test]
+fn slow_view_changes_raise_the_backoff_beyond_4_only_after_more_than_f_views() {
+    // The fault bound, and the first views with the factors 2, 4, 8 and 16.
+    for (fault_bound, expected_views) in [(2, [4, 8, 9, 10]), (37, [4, 8, 39, 40])] {
+        let (mut timers, mut now_us, mut factors) = (ViewTimers::default(), 0, Vec::new());
+        for view in 0..=40 {
+            factors.push(timers.get_commit_backoff_factor());
+            let mut context =
+                ViewContext { fault_bound, has_lanes: false, ..start_view(&mut timers, view, now_us) };
+            context.now_us += timers.compute_view_timeout_us(&context);
+            assert!(timers.poll_expiry(&context).has_overdue_commit);
+            now_us = context.now_us + BASE_TIMEOUT_US;
+            timers.end_view(&ViewContext { now_us, ..context }, ViewOutcome::default());
+        }
+        let first_views =
+            [2, 4, 8, 16].map(|factor| factors.iter().position(|other| *other == factor).unwrap());
+        assert_eq!(first_views, expected_views, "f = {fault_bound}");
+    }
+}
