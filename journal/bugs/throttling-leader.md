@@ -10,7 +10,7 @@
 
 - The last commit was quick, no backoff remains, and no peer is ahead.
 - The origin's pings show no queue.
-- The wait exceeds the time that its open batches would take on an uplink of 0.5 Mbit/s.
+- The wait exceeds the time that its open batches would take on an uplink of 0.5 Mbit/s, and two block intervals.
 
 With `throttled-handoffs`, 23 of 24 seeds replace all three faulty leaders within 6 s, and the last second's p99 is the usual one. The other seed's victims send too little for a wait over 281 ms. Before, 8 of 12 seeds had a last second of 0.7 to 1.4 s.
 
@@ -19,6 +19,7 @@ With `throttled-handoffs`, 23 of 24 seeds replace all three faulty leaders withi
 | The limit while blocks are small, without that evidence | 65 correct voters no longer recovered from a pause or an overload: waits of 8 and 17 s |
 | No allowance for the uplink | A correct bank on 1 Mbit/s replaced a correct leader at four of five rates |
 | An allowance for the batches that have been proposed, or have committed in the last second | It did so at one or two rates, because its link was busy as a relay's |
+| No allowance for the block interval | A model that tested the real programs had 43 view changes in 25 s with `block_interval_us = 150000`. `a_long_block_interval_does_not_replace_a_correct_leader_without_lanes` fails without it. |
 | The allowance added to the limit | Two of 12 seeds still had a slow sixth second |
 
 **Remaining.** A leader whose accomplices keep its blocks full looks like a correct one with a queue, and has the regular three timeouts. A block does not name the origins of its batches, so a voter cannot check that they had equal turns.

@@ -199,6 +199,27 @@ fn a_bank_with_a_slow_uplink_does_not_replace_a_correct_leader_without_lanes() {
 }
 
 #[test]
+fn a_long_block_interval_does_not_replace_a_correct_leader_without_lanes() {
+    let options = LoadOptions {
+        voter_count: 7,
+        site_count: 1,
+        batches_per_s: 80,
+        transfer_count: 1,
+        skew: 0.0,
+        ..build_relayed_options(0)
+    };
+    [(150_000, None), (150_000, Some(1)), (100_000, None)].into_par_iter().for_each(
+        |(interval_us, window)| {
+            let mut config = options.build_config();
+            config.max_sync_latency_us = 0;
+            (config.settings.block_interval_us, config.settings.window) = (Some(interval_us), window);
+            let report = options.build_cluster_from(config).run_load(&options, |_, _| Ok(())).unwrap();
+            assert_eq!(report.view_change_count, 0, "an interval of {interval_us} us: {report}");
+        },
+    );
+}
+
+#[test]
 fn a_padding_leader_is_replaced_without_lanes() {
     let options = build_relayed_options(0);
     let (report, _) = run_kept_strategy(PADDING_LEADER, 4, &options);

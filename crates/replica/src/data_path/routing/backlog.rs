@@ -152,6 +152,7 @@ impl<S: Store> Replica<S> {
                 committed_bytes: self.peers.get_committed_bytes(),
                 is_uploading_to_leader: self.bulk.has_queued(self.view.leader),
             },
+            block_interval_us: self.choose_block_interval_us(),
             is_following: self.is_following(),
             is_block_under_way: self.pacemaker.is_awaiting_commit() || self.catch_up.is_behind(),
             are_commits_timely: self.pacemaker.is_committing_quickly() && !self.catch_up.is_behind(),

@@ -68,6 +68,7 @@ pub(crate) struct WaitContext<'a> {
     pub limits: WaitLimits,
     pub pacing: &'a Pacing,
     pub transfer: TransferProgress,
+    pub block_interval_us: u64,
     /// This node has completed its recovery, and holds every committed entry that it knows of.
     pub is_following: bool,
     /// A block awaits its commit, or a faulty relay may have withheld one.
@@ -178,9 +179,10 @@ impl WaitMonitor {
         }
         // The leader can delay its pongs.
         let distance_us = peers.get_distance_us(*leader).min(timing.timeout_us / 2);
-        let upload_us = outbox.estimate_upload_us(*leader);
+        // The block that follows a handoff's arrival may just miss it.
+        let min_wait_us = outbox.estimate_upload_us(*leader) + 2 * input.block_interval_us;
         input.limits.proposal_us
-            * self.omissions.measure_throttling_percent(outbox, distance_us, upload_us, timing)
+            * self.omissions.measure_throttling_percent(outbox, distance_us, min_wait_us, timing)
             / 100
     }
 

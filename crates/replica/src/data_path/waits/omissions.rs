@@ -77,17 +77,17 @@ impl Omissions {
     }
 
     /// Like [`Self::measure_percent`], for the time in which no block was full. That excludes `distance_us`, and
-    /// counts only once it exceeds `upload_us`.
+    /// counts only once it exceeds `min_wait_us`.
     pub fn measure_throttling_percent(
         &self,
         outbox: &Outbox,
         distance_us: u64,
-        upload_us: u64,
+        min_wait_us: u64,
         timing: &Timing,
     ) -> u64 {
         let starts_us = outbox.find_wait_start_us(self.proposed_placement_us).zip(self.full_us);
         let wait_us = starts_us.map_or(0, |(since_us, full_us)| timing.now_us - since_us.max(full_us));
-        let wait_us = Some(wait_us.saturating_sub(distance_us)).filter(|wait_us| *wait_us > upload_us);
+        let wait_us = Some(wait_us.saturating_sub(distance_us)).filter(|wait_us| *wait_us > min_wait_us);
         convert_to_percent(wait_us.unwrap_or(0), UNQUEUED_LIMIT_PERCENT, timing)
     }
 }

@@ -56,6 +56,7 @@ impl Fixture {
             limits: LIMITS,
             pacing: &Pacing::new(QUORUMS, false),
             transfer: TransferProgress::default(),
+            block_interval_us: 0,
             is_following: self.is_following,
             is_block_under_way: self.is_block_under_way,
             are_commits_timely: self.are_commits_timely,
