@@ -17,7 +17,8 @@ A correct sender keeps to the grant of 0 for as long, so a carrier's restart cos
 
 The rows with 31 voters ran before the exception for a used-up allowance had its final form.
 
-**Cost.** None was measured. With 13 voters, no small handoff of a correct bank exceeded its allowance: on 10 to 1,000 Mbit/s, under overload, and with 92% of the load from one bank. [Large ones did](large-handoffs-dropped.md), which was a bug of its own.
+**Cost.** Real processes on five emulated sites ran three times in turn, before and after. With 13 voters on 100 Mbit/s and 6,000 batches/s, 92% from one bank, p99 was 321, 280 and 298 ms before, and 345, 302 and 321 after: 8% more in each pair, which was not traced.
+With 31 voters that saturate 32 cores, 92, 145 and 147 thousand batches got receipts before, and 131, 145 and 133 after. With 13 simulated voters, no small handoff of a correct bank exceeded its allowance: on 10 to 1,000 Mbit/s, under overload, and with 92% of the load from one bank. [Large ones did](large-handoffs-dropped.md), which was a bug of its own.
 
 | Other option | Result |
 |---|---|
@@ -32,4 +33,4 @@ The rows with 31 voters ran before the exception for a used-up allowance had its
 The guarantees promise only an equal share of a full link.
 
 **Tests.** `a_flood_of_valid_handoffs_does_not_fill_the_links_of_correct_carriers` fails on all three seeds without the fix. `a_sender_beyond_its_allowance_has_no_capacity_until_it_pauses` and `a_sender_without_an_allowance_is_not_suspended_for_assuming_the_least_grant` have the rule.
-The senders of `all_observers_together_get_one_share_of_a_lane` ignored their allowances, and would now get nothing. They keep to them, and the test has the same load on offer and the same limits.
+The senders of `all_observers_together_get_one_share_of_a_lane` ignored their allowances, and would now get nothing. They keep to them, with the same limits on the shares. In `observers_that_ignore_their_grants_get_no_larger_share_of_a_lane` the observers send the old load.

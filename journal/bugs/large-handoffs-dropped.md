@@ -17,4 +17,6 @@ It dropped the rest without an answer, and the origin waited for its timeout and
 | One bank overloads 100 Mbit/s: receipts | 662 | 970 | 1,243 |
 | One bank overloads 20 Mbit/s: receipts | 353 | 197 | 422 |
 
+On real processes, the first row had a p99 of 776, 707 and 759 ms before, and 289, 285 and 284 after, in alternating runs.
+
 **Test.** `carriers_drop_no_large_handoff_of_a_correct_bank` fails without the fix.

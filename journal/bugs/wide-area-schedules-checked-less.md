@@ -14,7 +14,7 @@
 | 32023160 | 4 voters, the same | 16%, falling from 117 to 38 batches a second, with 1.4 Mbit/s |
 | 31005600 | 31 voters on two sites 156 ms apart, 1,000 batches/s | 838 batches/s after 27 view changes |
 
-In the first, the routes tripled 0.8 s before the overload, which ends before the leader has [recognized that](longer-route-throttles-lanes.md). Restoring the credit and the windows at that moment therefore changed nothing.
+In the first, the routes became much longer 0.8 s before the overload, which ends before the leader has [recognized that](longer-route-throttles-lanes.md). Restoring the credit and the windows at that moment therefore changed nothing.
 The second had [a slow leader](least-credit-on-idle-links.md), and is fixed.
 
 **Tests.** `progress_timeout_follows_routes_that_become_shorter` and `a_wide_area_run_adds_to_the_ordinary_run_of_its_seed`.

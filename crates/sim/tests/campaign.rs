@@ -95,10 +95,10 @@ fn the_seeds_that_missed_a_limit_in_0_4_0_keep_it() {
 }
 
 /// One run in 6 to 30 of each plan missed a limit. `scenarios/backlogs.rs` forces each cause.
-fn require_passing_plans(run_count: u64) {
-    let runs = [9_713, 47_009, 63_721, 74_605, 81_524]
-        .into_iter()
-        .flat_map(|plan| (0..run_count).map(move |seed| (plan, seed)));
+const PLAN_SEEDS: [u64; 6] = [9_713, 23_240, 47_009, 63_721, 74_605, 81_524];
+
+fn require_passing_plans(plan_seeds: &[u64], run_count: u64) {
+    let runs = plan_seeds.iter().flat_map(|&plan| (0..run_count).map(move |seed| (plan, seed)));
     Vec::from_iter(runs).into_par_iter().for_each(|(plan_seed, seed)| {
         let options = ScheduleOptions { plan_seed: Some(plan_seed), ..ScheduleOptions::default() };
         assert_eq!(run_schedule(seed, &options).violation, None, "plan {plan_seed}, seed {seed}");
@@ -107,13 +107,19 @@ fn require_passing_plans(run_count: u64) {
 
 #[test]
 fn the_plans_of_rare_failures_keep_their_limits() {
-    require_passing_plans(4);
+    require_passing_plans(&PLAN_SEEDS, 4);
 }
 
 #[test]
 #[ignore = "takes about 15 minutes of processor time"]
 fn the_plans_of_rare_failures_keep_their_limits_in_120_runs() {
-    require_passing_plans(120);
+    require_passing_plans(&PLAN_SEEDS, 120);
+}
+
+#[test]
+#[ignore = "each run takes about a minute of processor time"]
+fn the_plan_of_30_voters_with_short_timeouts_keeps_its_limits_in_12_runs() {
+    require_passing_plans(&[597_186], 12);
 }
 
 #[test]

@@ -289,6 +289,7 @@ fn catch_up_after_an_immediate_restart_is_as_fast_if_the_peers_use_smaller_block
         cluster.wait_until("the node has connected to all peers", |_| {
             peer_counts.iter().filter(|count| count.get() > 0).count() == 3
         })?;
+        assert_eq!(cluster.get_status(NODE).ledger_size, 0, "the catch-up has begun before it is timed");
         measure_remaining_catch_up(cluster, timeout_us)
     })
 }

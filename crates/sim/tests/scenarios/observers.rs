@@ -89,6 +89,20 @@ fn the_lane_data_of_an_observer_is_ignored() -> TestResult {
 
 #[test]
 fn all_observers_together_get_one_share_of_a_lane() -> TestResult {
+    let voter_percent = measure_voter_percent(false)?;
+    assert!((40..=60).contains(&voter_percent), "the voter has {voter_percent}% of the batches");
+    Ok(())
+}
+
+#[test]
+fn observers_that_ignore_their_grants_get_no_larger_share_of_a_lane() -> TestResult {
+    let voter_percent = measure_voter_percent(true)?;
+    assert!(voter_percent >= 40, "the voter has {voter_percent}% of the batches");
+    Ok(())
+}
+
+/// Returns the share of one voter in a lane that six observers use too.
+fn measure_voter_percent(do_observers_ignore_grants: bool) -> Result<usize, Violation> {
     const CARRIER: NodeIndex = 0;
     const VOTER: NodeIndex = 3;
     let mut cluster = start_with_observers(6)?;
@@ -102,7 +116,8 @@ fn all_observers_together_get_one_share_of_a_lane() -> TestResult {
         for (sender, sent_count) in sent_counts.iter_mut().enumerate().skip(VOTER) {
             let prefix = format!("{sender}-");
             let committed_count = batch_ids.iter().filter(|id| id.starts_with(&prefix)).count();
-            if *sent_count - committed_count >= 3 + committed_count / 2 {
+            let keeps_allowance = sender == VOTER || !do_observers_ignore_grants;
+            if keeps_allowance && *sent_count - committed_count >= 3 + committed_count / 2 {
                 continue;
             }
             *sent_count += 1;
@@ -113,9 +128,8 @@ fn all_observers_together_get_one_share_of_a_lane() -> TestResult {
     }
     let batch_ids = cluster.list_batch_ids().split_off(start_size);
     let voter_count = batch_ids.iter().filter(|id| id.starts_with("3-")).count();
-    let voter_percent = 100 * voter_count / batch_ids.len();
-    assert!((40..=60).contains(&voter_percent), "the voter has {voter_count} of {} batches", batch_ids.len());
-    Ok(())
+    assert!(voter_count >= 50, "the voter has only {voter_count} of {} batches", batch_ids.len());
+    Ok(100 * voter_count / batch_ids.len())
 }
 
 #[test]

@@ -161,3 +161,22 @@ fn known_issue_near_voters_that_withhold_votes_end_views_until_f_plus_1_leaders_
     let rate = report.seconds[5..].iter().map(|second| second.committed_count).sum::<u64>() / 4;
     assert!(rate >= 1_700, "{rate} of 2,000 batches/s commit after the first 5 s: {report}");
 }
+
+/// The cause is that of the test above. Seeds 81002700 and 22000700 of the campaign have it.
+#[test]
+#[should_panic(expected = "batches are refused")]
+fn known_issue_a_near_voter_that_withholds_votes_slows_a_ledger_without_lanes() {
+    let plan = WideAreaPlan {
+        has_lanes: false,
+        change: Change::WithheldVotes,
+        faulty_nodes: vec![0],
+        leader_term_ms: 4_000,
+        ..WideAreaPlan::with_remote_site(5, 1, 128)
+    };
+    let mut cluster = start_plan(&plan).unwrap();
+    plan.apply_change(&mut cluster);
+    let options = LoadOptions { batches_per_s: 1_000, duration_s: 10, ..plan.build_load_options() };
+    let report = cluster.run_load(&options, |_, _| Ok(())).unwrap();
+    assert!(report.count_committed_under_load() >= 4_000, "under 40% of the load commits: {report}");
+    assert!(report.total.refused_count == 0, "batches are refused: {report}");
+}
