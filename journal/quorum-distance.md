@@ -46,4 +46,6 @@ With the chosen rules and the [fix for longer routes](bugs/longer-route-throttle
 19,000 schedules ran from the seeds 20,000,000, 21,000,000 and 22,000,000, with 190 wide-area loads and 401 fault schedules of 31 voters. Two failed, and both are open:
 
 - Seed 22000700 has 24 + 7 voters at a round trip of 256 ms, no lanes, 3,446 members and withheld votes. 137 of 1,000 batches/s commit 12 to 20 s later, after 17 view changes. It is probably the wait for f + 1 leaders, and was not traced.
+  Seed 81002700, with 4 + 1 voters and no lanes, loses its rate for 6 s when the withholding begins, and for 2 s after the withholder's own term, in which it votes. `known_issue_a_near_voter_that_withholds_votes_slows_a_ledger_without_lanes` shows both.
+  No rule was found. To a follower, near withholders under a correct leader look like remote voters that delay their pongs under a leader that starves the near ones. Trusting one leader's late commits would thus give a faulty one a timeout of 2 s.
 - Seed 22005061 ends with ledger time ahead. The schedule's one reset was rejected with `TimeMismatch`, probably because a block from before the clocks were corrected committed after the motion was built. The schedule does not repeat a rejected reset.
