@@ -235,6 +235,18 @@ fn a_new_payment_key_forgets_cancellations_only_if_the_bank_is_frozen() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the withdrawn payment is ordered")]
+fn known_issue_a_frozen_banks_new_key_forgets_an_unlisted_withdrawal() {
+    let mut fixture = Fixture::new(4, 1);
+    let withdrawn = build_payment(&fixture, "withdrawn", 0);
+    cancel_batches(&mut fixture, [CancelledBatch::from_withdrawal(&withdrawn)]);
+    let later = build_records(&fixture, 0..2 * MAX_CANCELLATION_COUNT, 20);
+    cancel_batches(&mut fixture, later);
+    replace_payment_key(&mut fixture, true);
+    assert!(fixture.submit_batch(withdrawn).is_err(), "the withdrawn payment is ordered");
+}
+
 fn build_records(fixture: &Fixture, numbers: std::ops::Range<usize>, day_offset: i16) -> Vec<CancelledBatch> {
     let build_record =
         |number| CancelledBatch::from_withdrawal(&build_payment(fixture, &format!("w-{number}"), day_offset));

@@ -354,6 +354,22 @@ pub(super) fn find_ended_repetition(
 mod tests {
     use super::*;
 
+    /// The message arrives 10 ms after another client's entry and before its scan, and the estimate lags by 20 ms.
+    #[test]
+    #[should_panic(expected = "the correction is withdrawn")]
+    fn known_issue_a_prompt_correction_counts_as_a_copy() {
+        let ending = Ending {
+            position: 5,
+            time_ms: 90_000,
+            earliest_ms: 0,
+            sequences: 0..2,
+            is_requested: false,
+            is_converted: false,
+        };
+        let acceptance = Acceptance { sequence: Some(1), ledger_size: None, time_ms: Some(90_010 - 20) };
+        assert!(!ending.covers_copy(&acceptance, 0, &[]), "the correction is withdrawn");
+    }
+
     /// The entry at position 5 has the time 90_000, and a reset at position 6 has corrected that to 20_000.
     #[test]
     fn ending_with_a_time_that_was_ahead_covers_only_earlier_copies() {

@@ -84,6 +84,10 @@ impl Runner {
 
     fn execute_operation(&mut self, cluster: &Cluster, operation: Operation) -> Response {
         let (bank, timeout_s) = (self.debtor.bank, READY_TIMEOUT.as_secs());
+        // The upgrade ends only the copies that were accepted at least 1 s before an old release's entry.
+        if cluster.runs_old_program() && matches!(operation, Operation::Withdraw(_) | Operation::Cancel(..)) {
+            thread::sleep(Duration::from_millis(1200));
+        }
         match operation {
             Operation::Send(request) => return self.debtor.send_request(cluster, &request, RESULT_WAIT),
             Operation::Withdraw(instruction) => {
