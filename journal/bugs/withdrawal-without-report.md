@@ -8,14 +8,19 @@
 | An original and its copy were withdrawn, with a correction between the two | The correction was DS02, depending on the ids | It converted them in the order of their ids. A copy is known as one only after its original. |
 
 **Fix.** The conversion takes the withdrawals in the order of their results. One without a report still has its message, with a hash of the transfers and their derived UETRs, and these find its copies.
-That leaves its time and its sequence number.
+That leaves its time and its order among the journal's messages.
 
-- A correction under its id bounds both. The time is at most that of the bank's last batch without transfers before that correction, which the index has. So a payment that was sent again after the withdrawal is paid, unless another withdrawal came between.
-- After the retention nothing bounds them. The pending payment is as likely an original whose copy was withdrawn, or a correction, so it is suspended. A search of the history would give the time, but not which of the two came first.
+- The index has the entry's time, and the list of keys that are deleted with an entry ties it to the cancellation. A payment that was accepted after it goes on.
+- An earlier one is DS02 if a correction has taken the id, and otherwise suspended: it is then as likely an original whose copy was withdrawn. So it is if the entry has left the index.
+- The entries of 0.4.0 name no message there, so the bank's last one before the correction stands in.
+
+The first version (89b031a7) used that stand-in for every release, and suspended every equal payment that was over 8 days old if no correction had the id. A second model tester showed three corrections that it stopped:
+after a restore, after an unrelated late refusal, and after a reuse of the id on day 100. The first two are now paid, and the third is suspended.
 
 **Cost.** If the copy was withdrawn and its id used again, its original is DS02, and must be sent under a new id. With such a withdrawal, the conversion reads every pending payment once.
 
-**What remains.** The hash identifies stated UETRs only if the copy has exactly the withdrawn transfers, or the withdrawn message has one.
+**What remains.** The hash identifies stated UETRs only if the copy has exactly the withdrawn transfers, or the withdrawn message has one that the copy repeats exactly. That tester paid copies with reordered rows, a further row, another reference and no UETR, as 0.5.0 would have.
+Hashing subsets and orders of the rows would find the first two only for a few rows, and nothing finds the others. Suspending every earlier payment with the same date would stop a bank for one correction. Neither was built; the upgrade's first step names the case.
 
 **Tests.** `withdrawal_whose_id_a_correction_has_taken_ends_only_its_earlier_copies`, `withdrawal_whose_report_was_pruned_suspends_a_possible_copy` and `withdrawal_of_a_copy_under_version_5_ends_no_correction_whatever_the_ids`. Each was seen to fail without the fix.
 The third also failed on the first version, which raised the sequence number of endings only at the end of the conversion.

@@ -16,7 +16,7 @@ use serde::Deserialize;
 use crate::token_limits::TokenLimits;
 
 /// A record must outlive the seven days in which the ledger can order its batch.
-pub(crate) const MIN_RETENTION_DAYS: u32 = 8;
+const MIN_RETENTION_DAYS: u32 = 8;
 
 /// Paths in the file are relative to its directory. See docs/gateway.md.
 #[derive(Clone, Debug, Deserialize)]

@@ -52,7 +52,7 @@ enum OldResult {
 }
 
 /// Runs after [`migrate_version_4`], in its transaction.
-pub(super) fn migrate_version_5(records: Records) -> Result<()> {
+pub(super) fn migrate_version_5(records: Records, stored_version: u32) -> Result<()> {
     advance_ending_sequence(records)?;
     let (mut reported, mut unreported) = (Vec::new(), Vec::new());
     for batch_id in list_all_withdrawn_ids(records)? {
@@ -65,7 +65,12 @@ pub(super) fn migrate_version_5(records: Records) -> Result<()> {
     }
     // The withdrawal of a copy ends nothing more, which only the earlier ending of its original shows.
     reported.sort_unstable();
-    stop_copies(records, &unreported, reported.iter().map(|(.., batch_id)| batch_id.clone()))?;
+    stop_copies(
+        records,
+        &unreported,
+        reported.iter().map(|(.., batch_id)| batch_id.clone()),
+        stored_version >= 5,
+    )?;
     for (time_ms, sequence, batch_id) in reported {
         let payment = read_payment(records, &batch_id)?.payment;
         // The position is unknown, and no later check precedes it.
@@ -269,7 +274,7 @@ mod tests {
     use crate::{
         journal::{
             ended_transfers::find_ended_repetition, pending::remove_pending, records::run_with_records,
-            withdrawals::is_withdrawn,
+            unreported_withdrawals::tests::index_cancellation, withdrawals::is_withdrawn,
         },
         message::Origin,
     };
@@ -313,7 +318,7 @@ mod tests {
                 ]
             };
             assert_eq!(list_stopped(), [false; 3]);
-            migrate_version_5(records).unwrap();
+            migrate_version_5(records, 5).unwrap();
             assert_eq!(list_stopped(), [true, true, false]);
         });
     }
@@ -330,6 +335,7 @@ mod tests {
                     let sequence =
                         insert_payment(records, payment, &payment.compute_identity(), None).unwrap();
                     record_unpublished_withdrawal(records, payment).unwrap();
+                    index_cancellation(records, sequence, payment, time_ms);
                     remove_pending(records, sequence).unwrap();
                     let batch_id = &payment.batch.batch_id;
                     if *batch_id != correction.batch.batch_id {
@@ -339,7 +345,7 @@ mod tests {
                 }
                 let identity = correction.compute_identity();
                 let sequence = insert_payment(records, &correction, &identity, None).unwrap();
-                migrate_version_5(records).unwrap();
+                migrate_version_5(records, 5).unwrap();
                 let repetition = find_ended_repetition(records, &correction, &identity, Some(sequence));
                 assert!(repetition.unwrap().is_none(), "{ids:?}");
             });

@@ -3,20 +3,19 @@
 
 use anyhow::Result;
 use foldhash::{HashMap, HashSet};
-use meridel_types::{Batch, DAY_MS, Hash, Uetr, compute_transfers_hash};
+use meridel_types::{Batch, CancellationKey, CancelledBatch, Hash, Uetr, compute_transfers_hash};
 
 use super::{
     StoredPayment,
     ended_transfers::{CONVERSION_MARGIN_MS, record_unreported_ending},
     history::find_scan_time_ms,
-    index::list_record_times_ms,
-    keys::Table,
+    index::{build_cancellation_key, list_entry_times, map_cancellation_times},
     payments::{list_payments, read_payment},
     pending::{Event, apply_event, list_pending},
     records::Records,
+    retention::RETENTION_MS,
 };
 use crate::{
-    config::MIN_RETENTION_DAYS,
     identity::{BatchContent, TransferKey},
     message::Payment,
 };
@@ -69,16 +68,19 @@ impl WithdrawalIndex {
 }
 
 /// Stops the copies of `messages`, each of which has its batch id, among the pending payments and `withdrawn_ids`.
+/// `has_cancellations` is false for a journal of 0.4.0 or before, whose entries name no message in the index.
 pub(super) fn stop_copies(
     records: Records,
     messages: &[(String, BatchContent)],
     withdrawn_ids: impl Iterator<Item = String>,
+    has_cancellations: bool,
 ) -> Result<()> {
     if messages.is_empty() {
         return Ok(());
     }
-    let (index, record_times_ms) = (WithdrawalIndex::new(messages), list_record_times_ms(records)?);
-    let pruned_until_ms = compute_pruned_until_ms(records)?;
+    let (index, cancellation_times_ms) = (WithdrawalIndex::new(messages), map_cancellation_times(records)?);
+    let old_withdrawals = if has_cancellations { Vec::new() } else { list_entry_times(records, "W/")? };
+    let index_start_ms = find_scan_time_ms(records)?.unwrap_or(u64::MAX).saturating_sub(RETENTION_MS);
     for copy_id in
         list_pending(records)?.into_iter().map(|(_, pending)| pending.batch_id).chain(withdrawn_ids)
     {
@@ -86,15 +88,20 @@ pub(super) fn stop_copies(
         let accepted_at_ms = payment.origin.as_ref().map_or(0, |origin| origin.accepted_at_ms);
         for (message_index, keys) in index.find_repeated_keys(&payment) {
             let (batch_id, content) = &messages[message_index];
-            let corrections = list_payments(records, batch_id)?;
             let find_acceptance = |stored: &StoredPayment| {
                 Some((stored.sequence, stored.payment.origin.as_ref()?.accepted_at_ms))
             };
-            if let Some((end_sequence, end_ms)) = corrections.iter().filter_map(find_acceptance).min() {
-                // The withdrawal precedes its correction, so it is no later than the bank's last record before that.
-                let earlier_times_ms =
-                    record_times_ms.iter().filter(|&&time_ms| time_ms <= end_ms + CONVERSION_MARGIN_MS);
-                let time_ms = earlier_times_ms.max().unwrap_or(&end_ms).saturating_sub(CONVERSION_MARGIN_MS);
+            let correction = list_payments(records, batch_id)?.iter().filter_map(find_acceptance).min();
+            let key = CancellationKey::new(payment.batch.debtor, batch_id, content.transfers_hash);
+            let entry_key = build_cancellation_key(&CancelledBatch::from_key(key, content.date));
+            // The withdrawal precedes its correction, so it is no later than the bank's last one before that.
+            let find_last_time_ms = || {
+                let end_ms = correction?.1 + CONVERSION_MARGIN_MS;
+                old_withdrawals.iter().map(|&(_, time_ms)| time_ms).filter(|&time_ms| time_ms <= end_ms).max()
+            };
+            let time_ms = (cancellation_times_ms.get(&entry_key).copied().or_else(find_last_time_ms))
+                .map(|time_ms| time_ms.saturating_sub(CONVERSION_MARGIN_MS));
+            if let Some(((end_sequence, _), time_ms)) = correction.zip(time_ms) {
                 record_unreported_ending(
                     records,
                     (batch_id, content),
@@ -104,10 +111,11 @@ pub(super) fn stop_copies(
                     time_ms,
                 )?;
             } else if result.is_none()
-                && accepted_at_ms < pruned_until_ms
+                && accepted_at_ms <= time_ms.unwrap_or(index_start_ms)
+                && correction.is_none_or(|(end_sequence, _)| sequence < end_sequence)
                 && payment.compute_content().earliest_ms == content.earliest_ms
             {
-                // It is as likely to be the original or the correction of the withdrawn message, so its sender decides.
+                // It may as well be the original of the withdrawn message, or follow it, so its sender decides.
                 apply_event(records, sequence, Event::Restore)?;
             }
         }
@@ -115,22 +123,11 @@ pub(super) fn stop_copies(
     Ok(())
 }
 
-/// Returns a time from which on no report has been deleted by its retention.
-fn compute_pruned_until_ms(records: Records) -> Result<u64> {
-    let (start, end) = (Table::Finished.build_key(&[]), [Table::Finished as u8 + 1]);
-    let oldest = records.list_range::<String>(&start, &end, 1)?.pop();
-    let oldest_ms = oldest
-        .and_then(|(key, _)| key[start.len()..].first_chunk().copied())
-        .map_or(u64::MAX, u64::from_be_bytes);
-    let scan_time_ms = find_scan_time_ms(records)?.unwrap_or(u64::MAX);
-    Ok(oldest_ms.min(scan_time_ms.saturating_sub(u64::from(MIN_RETENTION_DAYS) * DAY_MS)))
-}
-
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use meridel_iso20022::{OriginalMessage, SettlementWindow};
     use meridel_types::{
-        BatchResult, Entry, EntryBody,
+        BatchResult, Cancellation, Entry, EntryBody,
         testing::{TEST_TIME_MS, TestConsortium},
     };
 
@@ -162,20 +159,29 @@ mod tests {
         Payment { origin, ..Payment::from_message(batch, original, SettlementWindow::default()) }
     }
 
-    /// Converts a journal that has withdrawn `withdrawn` at second 10, and lacks its report. Returns whether each of
-    /// `pending` is an ended copy, and whether it is suspended.
-    fn convert_journal(withdrawn: &Payment, pending: &[Payment]) -> Vec<(bool, bool)> {
+    /// Indexes the cancellation of `withdrawn` as 0.5.0 has signed it.
+    pub fn index_cancellation(records: Records, position: u64, withdrawn: &Payment, time_ms: u64) {
+        let Batch { chain_id, debtor, date, .. } = withdrawn.batch;
+        let cancellation = Cancellation { batches: vec![CancelledBatch::from_withdrawal(&withdrawn.batch)] };
+        let batch = Batch::build_cancellation(chain_id, debtor, date, u64::MAX, cancellation, None);
+        let batch = batch.sign(&TestConsortium::new(4, 1).secrets[0].payment_key);
+        let body = EntryBody::Batch { batch, result: BatchResult::Executed(Vec::new()) };
+        record_entries(records, &[(position, Entry { epoch: 0, time_ms, body })]).unwrap();
+    }
+
+    /// Converts a journal that lacks the report of `withdrawn`. With `has_entry`, its index has that withdrawal at
+    /// second 10. Returns whether each of `pending` is an ended copy, and whether it is suspended.
+    fn convert_journal(withdrawn: &Payment, has_entry: bool, pending: &[Payment]) -> Vec<(bool, bool)> {
         run_with_records(|records| {
             record_unpublished_withdrawal(records, withdrawn).unwrap();
-            let consortium = TestConsortium::new(4, 1);
-            let batch = consortium.build_batch(0, "C/1", &[]).sign(&consortium.secrets[0].payment_key);
-            let body = EntryBody::Batch { batch, result: BatchResult::Executed(Vec::new()) };
-            record_entries(records, &[(0, Entry { epoch: 0, time_ms: TEST_TIME_MS + 10_000, body })])
-                .unwrap();
+            if has_entry {
+                index_cancellation(records, 0, withdrawn, TEST_TIME_MS + 10_000);
+            }
+            index_cancellation(records, 1, &build_payment("unrelated", &[6], true, 0), TEST_TIME_MS + 18_000);
             for payment in pending {
                 insert_payment(records, payment, &payment.compute_identity(), None).unwrap();
             }
-            migrate_version_5(records).unwrap();
+            migrate_version_5(records, 5).unwrap();
             let read_state = |(sequence, payment): (u64, &Payment)| {
                 let repetition =
                     find_ended_repetition(records, payment, &payment.compute_identity(), Some(sequence));
@@ -202,7 +208,11 @@ mod tests {
                 let pending =
                     pending.map(|(id, numbers, time_s)| build_payment(id, numbers, has_uetrs, time_s));
                 assert_eq!(
-                    convert_journal(&build_payment("original", withdrawn_numbers, has_uetrs, 0), &pending),
+                    convert_journal(
+                        &build_payment("original", withdrawn_numbers, has_uetrs, 0),
+                        true,
+                        &pending
+                    ),
                     [true, false, false, false, false].map(|is_ended| (is_ended, false)),
                     "{copy_numbers:?} {has_uetrs}"
                 );
@@ -212,8 +222,23 @@ mod tests {
 
     #[test]
     fn withdrawal_whose_report_was_pruned_suspends_a_possible_copy() {
-        let pending = [build_payment("copy", &[1], true, 1), build_payment("other", &[2], true, 1)];
-        let states = convert_journal(&build_payment("original", &[1], true, 0), &pending);
-        assert_eq!(states, [(false, true), (false, false)]);
+        let withdrawn = build_payment("original", &[1], true, 0);
+        let pending = [
+            ("copy", 1, 1),
+            ("other", 2, 1),
+            ("after-withdrawal", 1, 15),
+            ("original", 3, 20),
+            ("after-correction", 1, 25),
+        ];
+        let pending =
+            pending.map(|(batch_id, number, time_s)| build_payment(batch_id, &[number], true, time_s));
+        for (has_entry, pending, expected) in [
+            (true, &pending[..3], &[true, false, false][..]),
+            (false, &pending[..3], &[true, false, true]),
+            (false, &pending[..], &[true, false, true, false, false]),
+        ] {
+            let expected = Vec::from_iter(expected.iter().map(|&is_suspended| (false, is_suspended)));
+            assert_eq!(convert_journal(&withdrawn, has_entry, pending), expected, "{has_entry}");
+        }
     }
 }

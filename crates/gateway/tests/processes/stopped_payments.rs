@@ -470,6 +470,25 @@ fn withdrawal_ends_the_earlier_copies_in_another_journal() {
 }
 
 #[apply(register_test!)]
+fn another_journal_ends_a_copy_that_it_holds_before_the_withdrawn_original() {
+    let mut cluster = Cluster::start_at_noon();
+    let (first, second) = (cluster.start_gateway(0), start_second_site(&cluster, None));
+    let [original, copy] = ["original", "copy"].map(|batch_id| build_dated(batch_id, 1, 10, 1));
+    for (gateway, message) in [(&first, &original), (&second, &copy), (&second, &original)] {
+        post_pending(gateway, "atomic=false", message);
+    }
+    wait_until(|| second.get_path("/v1/payments/original").text.contains("in batch"));
+    assert_eq!(first.confirm_withdrawal("original"), 200);
+    drop((first, second));
+    cluster.advance_clock(DAY_S);
+    let second = start_second_site(&cluster, None);
+    for batch_id in ["original", "copy"] {
+        wait_until(|| second.get_path(&format!("/v1/payments/{batch_id}")).status != 202);
+        assert_eq!(wait_for_codes(&second, batch_id).1, "DS02", "{batch_id}");
+    }
+}
+
+#[apply(register_test!)]
 fn another_journal_ends_its_held_copy_before_that_is_due() {
     let cluster = Cluster::start_at_noon();
     let (first, second) = (cluster.start_gateway(0), start_second_site(&cluster, None));
