@@ -21,3 +21,22 @@ On real processes, with one pause of the leader in 45 s, 3cda72f7 had 22 and 30 
 **Cost.** With over 42 voters and Ed25519, a new view takes one more hop, and faulty relays can delay its first block by a repair.
 
 **Test.** `the_next_leader_of_sixty_five_voters_on_10_mbit_s_commits_soon_after_a_crash` allows 400 ms for the first commit. That takes 262 ms, and 507 ms with direct copies. It failed without the fix.
+
+## With lanes
+
+Seed 55000023 of `campaign --voters 50 --no-wide-area` committed nothing for 6 s. A cut has no relays, and 49 copies of its two quorums take 10 Mbit/s about 200 ms. Voters complained about overdue work after 160 ms.
+The view changes were quick, so they blamed each leader, and the backoff needed nine views to double. A crash of the leader showed the same on idle links.
+
+**Fix.** With lanes, Ed25519 and over 32 voters, the timers of a view start later by the time of the additional copies on 10 Mbit/s: 121 ms for 50 voters, and 252 for 64.
+
+| One crash on 10 Mbit/s, simulated: view changes; longest wait in ms | Before, two seeds | After, one seed |
+|---|---|---|
+| 50 voters, 5 batches/s | 14, 14; 1,741, 1,742 | 1; 254 |
+| 64 voters | 12, 12; 2,800, 2,795 | 1; 394 |
+| 50 voters, 30 batches of 4 kB a second | 20, 19; 3,367, 3,120 | 1; 1,767 |
+
+Seeds 55000023 and 55000049 pass with it. Ending the reduced limit of the next leaders while links have queues had changed neither.
+
+**Cost.** In such a cluster, each leader that answers pings and proposes nothing gets that much more time, on fast links too. Up to 32 voters nothing changes.
+
+**Test.** `one_crash_costs_fifty_voters_on_10_mbit_s_one_view` is the first row with a load of 1 s.

@@ -164,6 +164,10 @@ fn known_issue_an_overloaded_ledger_on_slow_links_misses_its_limits() {
         violation.is_some_and(|violation| violation.check == Check::Throughput)
     };
     let seeds = [7_301_120, 7_303_290, 32_019_569].into_par_iter().filter(fails_under_overload);
-    let seeds: Vec<_> = seeds.collect();
+    let mut seeds: Vec<_> = seeds.collect();
+    // Four voters with a twin. See journal/bugs/twin-fills-an-uplink.md.
+    let twin_options = ScheduleOptions { plan_seed: Some(6_223_277), ..ScheduleOptions::default() };
+    let violation = run_schedule(24, &twin_options).violation;
+    seeds.extend(violation.filter(|violation| violation.check == Check::Throughput).map(|_| 24));
     assert!(seeds.is_empty(), "{seeds:?} fail the overload check");
 }

@@ -14,6 +14,8 @@ pub(crate) struct ViewContext {
     pub view: u64,
     pub leader: BankId,
     pub view_started_us: u64,
+    /// The view's timers start this much later.
+    pub first_cut_allowance_us: u64,
     /// The view has a prepare certificate.
     pub is_certified: bool,
     /// The newest committed block is of this view. In view 0 the epoch's genesis counts.
@@ -91,6 +93,7 @@ pub(super) mod testing {
             uses_relays: false,
             view,
             leader: get_bank(view as usize % VOTER_COUNT),
+            first_cut_allowance_us: 0,
             view_started_us: now_us,
             is_certified: false,
             is_root_in_view: false,

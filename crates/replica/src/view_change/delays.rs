@@ -40,6 +40,14 @@ impl Delays {
     }
 }
 
+/// Returns the time that 10 Mbit/s need for the copies of a first cut's two Ed25519 quorums, beyond that for 32 voters.
+/// A cut has no relays. See journal/bugs/first-block-outlasts-view.md.
+pub(super) fn compute_first_cut_allowance_us(voter_count: usize) -> u64 {
+    /// For each pair of voters: twice 64 bytes, for a quorum of up to four fifths.
+    const US_PER_PAIR: u64 = 82;
+    US_PER_PAIR * (voter_count * voter_count).saturating_sub(32 * 32) as u64
+}
+
 fn compute_size_allowance_us(voter_count: usize) -> u64 {
     1000 * voter_count.saturating_sub(32) as u64
 }

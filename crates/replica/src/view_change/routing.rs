@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use meridel_consensus::Fence;
-use meridel_types::{BankId, ExecutedEntry, Rank, TimeoutCertificate, TimeoutStatement, Verified};
+use meridel_types::{
+    BankId, ExecutedEntry, Rank, SignatureScheme, TimeoutCertificate, TimeoutStatement, Verified,
+};
 
 use super::{
     context::{Leaders, ViewContext},
-    delays::Delays,
+    delays::{Delays, compute_first_cut_allowance_us},
     handover::Grant,
     pacemaker::{PendingVote, RequestContext, ViewAction},
     silence::SilenceAction,
@@ -51,6 +53,8 @@ impl<S: Store> Replica<S> {
     fn build_view_context(&self) -> ViewContext {
         let (view, membership) = (self.view.number, &self.epoch.membership);
         let (is_root_in_view, delays) = (self.chain.root.get_rank().view == view, self.measure_delays());
+        let has_large_first_cut =
+            view > 0 && self.has_lanes() && membership.get_scheme() == SignatureScheme::Ed25519;
         ViewContext {
             now_us: self.now.monotonic_us,
             own_bank: self.config.bank,
@@ -60,6 +64,8 @@ impl<S: Store> Replica<S> {
             view,
             leader: self.view.leader,
             view_started_us: self.view.started_us,
+            first_cut_allowance_us: u64::from(has_large_first_cut)
+                * compute_first_cut_allowance_us(membership.get_voter_count()),
             is_certified: self.epoch.highest.as_ref().is_some_and(|highest| highest.header.view == view),
             is_root_in_view,
             has_commit: is_root_in_view && self.chain.commit.is_some(),

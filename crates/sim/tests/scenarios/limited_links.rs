@@ -197,3 +197,27 @@ fn a_voter_whose_downlink_cannot_carry_the_votes_keeps_up_by_catch_up() -> TestR
     };
     options.build_cluster().run_load(&options, measure_lag).map(drop)
 }
+
+/// 49 copies of the first cut's two quorums take the link longer than the view timeout.
+/// See journal/bugs/first-block-outlasts-view.md.
+#[test]
+fn one_crash_costs_fifty_voters_on_10_mbit_s_one_view() -> TestResult {
+    let options = LoadOptions {
+        voter_count: 50,
+        site_count: 1,
+        link_mbit_s: Some(10),
+        batches_per_s: 5,
+        duration_s: 1,
+        ..LoadOptions::default()
+    };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    cluster.crash_node(cluster.get_leader());
+    let report = cluster.run_load(&options, |_, _| Ok(()))?;
+    assert_eq!(
+        (report.view_change_count, report.total.receipt_count),
+        (1, report.total.submitted_count),
+        "{report}"
+    );
+    Ok(())
+}

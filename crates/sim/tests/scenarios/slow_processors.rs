@@ -76,3 +76,25 @@ fn known_issue_handed_off_batches_wait_long_on_saturated_processors() {
     let wait_us = report.total.latencies.max_us;
     assert!(wait_us <= PROGRESS_TIMEOUT_US, "a batch waits {wait_us} us for its receipt under overload");
 }
+
+/// With `window = 3`, four seeds commit 41% on average. See journal/bugs/small-blocks-raise-the-target.md.
+#[test]
+#[should_panic(expected = "commit without overlap")]
+fn known_issue_overloaded_slow_hosts_commit_less_than_with_overlap() {
+    let options = LoadOptions {
+        voter_count: VOTER_COUNT,
+        vote_routing: Some(VoteRouting::Relays),
+        site_count: 1,
+        link_mbit_s: None,
+        processor_cost_percent: SLOW_COST_PERCENT,
+        batches_per_s: 600,
+        skew: 0.0,
+        duration_s: 6,
+        ..LoadOptions::default()
+    };
+    let total = meridel_sim::run_load(&options).unwrap().total;
+    assert!(
+        5 * total.receipt_count >= 2 * total.submitted_count,
+        "too few batches commit without overlap: {total}"
+    );
+}

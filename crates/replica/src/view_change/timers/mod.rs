@@ -191,8 +191,9 @@ impl ViewTimers {
         // Everything after a view's first block passes through relays, which the leader may have to replace twice.
         let limit_us =
             if context.uses_relays && context.is_certified { timeout_us * 3 / 2 } else { timeout_us };
-        let (has_overdue_commit, has_overdue_work) =
-            (self.has_waited_for(limit_us, context.now_us), self.lateness.is_overdue());
+        let has_overdue_commit = self.has_waited_for(limit_us, context.now_us)
+            && find_timed_age_us(context).is_none_or(|age_us| age_us >= limit_us);
+        let has_overdue_work = self.lateness.is_overdue();
         let is_first = (has_overdue_commit || has_overdue_work) && !self.has_expired();
         self.has_commit_timer_expired |= has_overdue_commit;
         self.has_work_timer_expired |= has_overdue_work;
@@ -259,6 +260,7 @@ impl ViewTimers {
                 review.wait_us = context.get_view_age_us();
             }
         }
+        review.wait_us = review.wait_us.min(find_timed_age_us(context).unwrap_or(u64::MAX));
         if self.lateness.record_review(review, context.now_us) && context.is_root_in_view {
             self.work_backoff.reduce();
         }
@@ -307,6 +309,12 @@ impl ViewTimers {
             }
         }
     }
+}
+
+/// Returns the time for which the view's timers have run, if they have started after the view.
+fn find_timed_age_us(context: &ViewContext) -> Option<u64> {
+    let allowance_us = context.first_cut_allowance_us;
+    (allowance_us > 0).then(|| context.get_view_age_us().saturating_sub(allowance_us))
 }
 
 fn is_view_recent(context: &ViewContext) -> bool {

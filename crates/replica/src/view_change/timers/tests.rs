@@ -128,3 +128,12 @@ fn slow_view_changes_raise_the_backoff_beyond_4_only_after_more_than_f_views() {
         assert_eq!(first_views, expected_views, "f = {fault_bound}");
     }
 }
+
+#[test]
+fn both_timers_start_after_the_allowance_for_the_first_cut() {
+    for (has_work, expected_ms) in [(false, 400), (true, 370)] {
+        let mut timers = ViewTimers::default();
+        let mut context = ViewContext { first_cut_allowance_us: 100_000, ..start_view(&mut timers, 1, 0) };
+        assert_eq!(run_until_expiry(&mut timers, &mut context, has_work), expected_ms, "{has_work}");
+    }
+}
