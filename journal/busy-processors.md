@@ -95,6 +95,8 @@ The unit tests of `leader_budgets.rs` have a case for each rule.
 
 ## Still open
 
+The rules for the target and for growth have [since changed](bugs/small-blocks-raise-the-target.md), which ends the first case below.
+
 Where an empty block takes most of a view timeout, the first seconds still end a view. The handoff windows then shrink, and grow by only a few percent in each round trip, because three block times without any queue are near their target.
 One simulated run, of 65 voters on four cores at half the speed, committed 44% of its load for that reason, against 80% before. [Handed-off batches](bugs/handoffs-wait-under-overload.md) still wait long.
 

@@ -35,7 +35,7 @@ The view changes were quick, so they blamed each leader, and the backoff needed 
 | 64 voters | 12, 12; 2,800, 2,795 | 1; 394 |
 | 50 voters, 30 batches of 4 kB a second | 20, 19; 3,367, 3,120 | 1; 1,767 |
 
-Seeds 55000023 and 55000049 pass with it. Ending the reduced limit of the next leaders while links have queues had changed neither.
+Seeds 55000023 and 55000049 pass with it, and so do 30 new schedules of 44 voters. Seed 2 with `--plan-seed 55000023` still misses a limit under overload, which is not traced. Ending the reduced limit of the next leaders while links have queues had changed neither.
 
 **Cost.** In such a cluster, each leader that answers pings and proposes nothing gets that much more time, on fast links too. Up to 32 voters nothing changes.
 

@@ -9,6 +9,8 @@
 | Pings that a load had lengthened allowed overlap if the commit phase was short. | The distance must also have explained the wait of some block of the view, as before that commit. | `blocks_overlap_only_as_far_as_distance_explains_their_wait`, with its old inputs |
 | The leader's budget more than doubled on the evidence of one block. | It grows fourfold only if four times the wait meets the target. | The old case of `a_block_budget_follows_the_prepare_time` |
 
+All four tests failed without their rule.
+
 ## Each change by itself
 
 The share of the load that commits in the simulator, as the mean of five seeds.
@@ -44,3 +46,4 @@ Neither build repeated the earlier 92 to 98% on 15 cores. The nine voters ran on
 
 **Open.** 66 overloaded voters with slow processors of their own still commit about a quarter less than with overlap: 4,998 and 5,428 receipts. Their blocks are not late, and larger ones carry no more, so only overlap would help.
 No signal was found that tells them from shared cores, where overlap costs far more.
+With `window = 3`, 13 such voters commit 41% of their load against 34% in four seeds, and 17 commit 8,215 and 5,935 batches against 5,423 and 4,996. `known_issue_overloaded_slow_hosts_commit_less_than_with_overlap` is expected to fail.
