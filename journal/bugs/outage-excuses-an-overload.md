@@ -9,6 +9,7 @@ With 4 voters on 1 Mbit/s, a bank that offered twice its capacity from a heal on
 | The backlog's own gaps between commits counted as outages | Six stalls of 1.1 to 1.4 s raised an allowance of 8.6 s to 16 s, and renewed it | A further outage must be half as long as the allowance | `the_gaps_of_an_overloaded_ledger_renew_no_allowance_but_a_second_outage_does` |
 | One old batch gave the whole allowance | A halt of 22 s with a few batches excused the overload that followed | It is at most twice the backlog's mean age, and none without a backlog. A node that has paused keeps it all, since its clients hold the backlog. | `a_node_that_has_not_paused_allows_only_for_the_backlog_that_it_holds` |
 | It counted on the clock of commits, which gains at most 100 ms for each | On slow links, 1.1 s lasted over 3 s | It counts in real time | `a_wait_counts_from_the_end_of_the_outage_or_the_later_arrival` |
+| The first and the third fix together let shorter outages use up the allowance (a model tester) | 4,100 to 6,700 refusals after three or four outages in a row | Their time does not count. The allowance still ends after four times its length. | `a_shorter_outage_uses_up_no_allowance` |
 
 Each test was seen to fail with its rule removed.
 

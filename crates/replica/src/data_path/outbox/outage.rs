@@ -16,6 +16,8 @@ pub(super) struct OutageAllowance {
     allowance_us: u64,
     /// The first commit after the outage.
     end_us: u64,
+    /// The stalls since then that were too short to add to the allowance. Nothing drained in them.
+    later_stalls_us: u64,
     last_commit_us: u64,
     last_activity_us: u64,
     /// The end of this node's last pause, during which the backlog stayed with its clients.
@@ -42,14 +44,16 @@ impl OutageAllowance {
         let stall_us = waiting_since_us.map_or(0, |since_us| now_us - since_us.max(last_commit_us));
         // On slow links the backlog itself causes gaps of a second, which would renew the allowance for ever.
         let min_outage_us = MIN_OUTAGE_US.max(self.allowance_us / 2);
-        if stall_us < min_outage_us {
+        if stall_us < MIN_OUTAGE_US {
             return;
         }
+        self.later_stalls_us += stall_us;
         // A steady load has waited half of the outage on average. A few old batches excuse no burst at its end.
         let has_paused = self.resumed_us > now_us - stall_us;
         let outage_us = if has_paused { stall_us } else { stall_us.min(2 * measure_mean_age_us()) };
         if outage_us >= min_outage_us {
             (self.allowance_us, self.end_us) = (MAX_ALLOWANCE_US.min(self.allowance_us + outage_us), now_us);
+            self.later_stalls_us = 0;
         }
     }
 
@@ -66,7 +70,8 @@ impl OutageAllowance {
     /// Returns true if a batch that arrived at `inserted_us` may go on waiting, although it has reached `limit_us`.
     /// The allowance is in real time, since the clock of commits is slower on slow links.
     pub fn covers_wait(&self, inserted_us: u64, limit_us: u64, now_us: u64) -> bool {
-        self.allowance_us > 0 && now_us < inserted_us.max(self.end_us) + limit_us + self.allowance_us
+        self.allowance_us > 0
+            && now_us < inserted_us.max(self.end_us + self.later_stalls_us) + limit_us + self.allowance_us
     }
 
     #[cfg(test)]
@@ -140,5 +145,16 @@ mod tests {
             let covers_wait = |now_us| allowance.covers_wait(inserted_us, 250_000, now_us);
             assert!(covers_wait(end_us - 1) && !covers_wait(end_us), "{inserted_us}");
         }
+    }
+
+    #[test]
+    fn a_shorter_outage_uses_up_no_allowance() {
+        let mut allowance = OutageAllowance::default();
+        for now_us in [8_000_000, 11_000_000, 14_000_000] {
+            allowance.record_commit(Some(0), || 4_000_000, now_us);
+        }
+        assert!(
+            allowance.covers_wait(0, 250_000, 22_249_999) && !allowance.covers_wait(0, 250_000, 22_250_000)
+        );
     }
 }
