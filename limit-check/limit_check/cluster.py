@@ -25,8 +25,8 @@ HANG_TIMEOUT_S = int(os.environ.get("H", 300))
 GATEWAY_TOKEN = "0123456789abcdef" * 4
 OPENING_BALANCE = 10**9
 _PORTS_PER_NODE = 3
-#: Below the ephemeral ports, so that no connection takes the port of a stopped node.
-_DEFAULT_PORTS = "10000-32000"
+#: Below the ephemeral ports and the promise check's, so that neither takes the port of a stopped node.
+_DEFAULT_PORTS = "10000-26000"
 
 
 def format_voter(index: int) -> str:
