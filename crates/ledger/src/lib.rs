@@ -10,6 +10,7 @@ mod allowance;
 mod batches;
 mod cancellations;
 mod controls;
+mod entry_chains;
 mod execution;
 mod governance;
 mod hashed;

@@ -147,7 +147,9 @@ impl Ledger {
             frontier: Frontier::default(),
             time_ms: 0,
         };
-        Self::from_snapshot(genesis, snapshot)
+        let mut ledger = Self::from_snapshot(genesis, snapshot)?;
+        ledger.add_missing_chains();
+        Ok(ledger)
     }
 
     pub fn from_snapshot(genesis: Arc<Genesis>, snapshot: LedgerSnapshot) -> Result<Self, Error> {

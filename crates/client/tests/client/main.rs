@@ -2,6 +2,7 @@
 
 mod chains;
 mod conflicts;
+mod debits;
 mod downloads;
 mod epochs;
 mod failover;
