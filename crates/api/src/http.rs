@@ -235,8 +235,6 @@ fn convert_response(response: Response) -> HttpResult {
         Response::Flag(record) => Json(record).into_response(),
         Response::MemberProof(proof) => Json(proof).into_response(),
         Response::VotingKeys(keys) => Json(keys).into_response(),
-        Response::EntryRanges(page) => Json(page).into_response(),
-        Response::SparseHistory(page) => Json(page).into_response(),
         Response::Flags(flags) => Json(flags).into_response(),
     })
 }

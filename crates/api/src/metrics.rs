@@ -72,9 +72,7 @@ impl From<&Request> for RequestKind {
             Request::Submit(_) => Self::Submit,
             Request::Read(_) => Self::Read,
             Request::GetReceipt { .. } | Request::FindReceipt { .. } => Self::Receipt,
-            Request::GetHistory { .. } | Request::GetEntryRanges { .. } | Request::GetSparseHistory(_) => {
-                Self::History
-            }
+            Request::GetHistory { .. } => Self::History,
             // A client's ping, which reads nothing and must not wait behind storage queries.
             Request::GetEpochLinks { first_epoch: u64::MAX } => Self::Status,
             Request::GetEpochLinks { .. } | Request::GetMemberProof => Self::EpochLinks,

@@ -66,24 +66,9 @@ struct Waiter {
 /// A page of the history whose caller stopped waiting while it arrived. The next call for it continues the download.
 struct RetainedPage {
     id: u64,
-    request: Request,
+    position: u64,
+    limit: u32,
     receiver: oneshot::Receiver<Response>,
-}
-
-impl RetainedPage {
-    fn answers_request(&self, request: &Request) -> bool {
-        match (&self.request, request) {
-            (
-                Request::GetHistory { position, limit },
-                Request::GetHistory { position: start, limit: max_limit },
-            ) => position == start && limit <= max_limit,
-            // The reader of a longer ledger has the same selection up to the old end.
-            (Request::GetSparseHistory(old), Request::GetSparseHistory(new)) => {
-                old.start == new.start && old.end <= new.end && old.ranges.len() <= new.ranges.len()
-            }
-            _ => false,
-        }
-    }
 }
 
 #[derive(Default)]
@@ -106,14 +91,14 @@ struct State {
 }
 
 impl State {
-    fn retain_page(&mut self, id: u64, request: Request) {
+    fn retain_page(&mut self, id: u64, position: u64, limit: u32) {
         let (sender, receiver) = oneshot::channel();
         self.waiters.insert(id, Waiter { sender, call_id: None });
-        self.retained_page = Some(RetainedPage { id, request, receiver });
+        self.retained_page = Some(RetainedPage { id, position, limit, receiver });
     }
 
-    fn resume_page(&mut self, request: &Request) -> Option<(u64, oneshot::Receiver<Response>)> {
-        let page = self.retained_page.take_if(|page| page.answers_request(request))?;
+    fn resume_page(&mut self, position: u64, limit: u32) -> Option<(u64, oneshot::Receiver<Response>)> {
+        let page = self.retained_page.take_if(|page| page.position == position && page.limit <= limit)?;
         if let Some(waiter) = self.waiters.get_mut(&page.id) {
             waiter.call_id = CURRENT_CALL.try_get().ok();
         }
@@ -163,10 +148,10 @@ impl Drop for CancelGuard<'_> {
         if state.waiters.remove(&self.id).is_none() {
             return;
         }
-        if is_page_request(self.request)
+        if let Request::GetHistory { position, limit } = *self.request
             && state.download.is_some_and(|(id, download)| id == self.id && download.is_progressing())
         {
-            state.retain_page(self.id, self.request.clone());
+            state.retain_page(self.id, position, limit);
         } else {
             state.push_frame(&ClientFrame::Cancel { id: self.id });
             self.connection.has_unsent.notify_one();
@@ -197,8 +182,8 @@ impl Connection {
     }
 
     pub async fn call(&self, request: &Request) -> Result<Response, NodeFailure> {
-        let (id, receiver) = if is_page_request(request)
-            && let Some(page) = self.lock_state().resume_page(request)
+        let (id, receiver) = if let Request::GetHistory { position, limit } = *request
+            && let Some(page) = self.lock_state().resume_page(position, limit)
         {
             page
         } else {
@@ -460,10 +445,6 @@ impl Connection {
         }
         Ok(())
     }
-}
-
-fn is_page_request(request: &Request) -> bool {
-    matches!(request, Request::GetHistory { .. } | Request::GetSparseHistory(_))
 }
 
 fn build_closed_error() -> io::Error {

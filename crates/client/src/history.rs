@@ -1,21 +1,24 @@
 //! Verified history, page by page.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use meridel_types::{
     ErrorCode, HistoryPage, LedgerCommitment,
     api::{Request, Response},
     merkle::Frontier,
 };
+use tokio::task::JoinHandle;
 
-use crate::{
-    Client, ClientError, NodeFailure,
-    hedging::CallKind,
-    node::Node,
-    page_fetcher::{PageFetcher, is_short_page},
-};
+use crate::{Client, ClientError, NodeFailure, hedging::CallKind, node::Node};
 
 const PAGE_LIMIT: u64 = 4096;
+/// A correct node ends a page before this size only at the limit, or at the end of an epoch or of its history.
+const MIN_FULL_PAGE_BYTES: usize = 128 << 10;
+/// A reader goes on with the next voter once one page, or the short pages of a node together, took this long.
+const NODE_SWITCH_DELAY: Duration = Duration::from_millis(500);
 
 type PageResult = Result<(HistoryPage, Frontier), ClientError>;
 
@@ -68,11 +71,13 @@ impl Client {
     /// Reads every entry from `position` to the end of `ledger`, which comes from a verified read.
     pub fn read_history(&self, position: u64, ledger: LedgerCommitment) -> HistoryReader {
         HistoryReader {
-            fetcher: PageFetcher::new(self.clone()),
+            client: self.clone(),
             position,
             end: ledger.size,
             ledger,
             frontier: None,
+            prefetch: None,
+            short_page_duration: Duration::ZERO,
         }
     }
 
@@ -81,11 +86,9 @@ impl Client {
     pub async fn find_position_by_time(&self, time_ms: u64, ledger_size: u64) -> Result<u64, ClientError> {
         // A reset turns time back at an epoch boundary, so only one epoch can be bisected.
         let (mut start, mut end) = (0, ledger_size);
-        for (link, may_be_reset) in self.list_possible_resets().await?.iter().rev() {
-            let LedgerCommitment { size: first_position, time_ms: closing_ms, .. } =
-                link.certificate.header.ledger;
+        for link in self.fetch_links_before(self.inner.verifier.get_newest_epoch()).await?.iter().rev() {
+            let first_position = link.certificate.header.ledger.size;
             if first_position < end
-                && (*may_be_reset || closing_ms < time_ms)
                 && self.get_committed_receipt(first_position).await?.entry.time_ms < time_ms
             {
                 start = first_position + 1;
@@ -115,11 +118,13 @@ impl Client {
 
 /// Yields consecutive verified pages, and fetches the next while the caller handles one.
 pub struct HistoryReader {
-    fetcher: PageFetcher<(HistoryPage, Frontier)>,
+    client: Client,
     position: u64,
     end: u64,
     ledger: LedgerCommitment,
     frontier: Option<Frontier>,
+    prefetch: Option<JoinHandle<(PageResult, Duration)>>,
+    short_page_duration: Duration,
 }
 
 impl HistoryReader {
@@ -140,18 +145,43 @@ impl HistoryReader {
         self.frontier.as_ref().map(Frontier::compute_root)
     }
 
-    fn start_fetch(&mut self) {
-        let (position, limit) =
-            (self.position, self.end.saturating_sub(self.position).min(PAGE_LIMIT) as u32);
-        if limit > 0 {
-            self.fetcher.start_fetch(|client| async move { client.fetch_page(position, limit).await });
+    fn start_fetch(&self) -> Option<JoinHandle<(PageResult, Duration)>> {
+        let (client, position) = (self.client.clone(), self.position);
+        let limit = self.end.saturating_sub(position).min(PAGE_LIMIT) as u32;
+        let start_time = Instant::now();
+        (limit > 0).then(|| {
+            tokio::spawn(async move { (client.fetch_page(position, limit).await, start_time.elapsed()) })
+        })
+    }
+
+    /// Valid pages cause no failover, however small or slow they are.
+    fn switch_node_if_slow(&mut self, page: &HistoryPage, duration: Duration) {
+        let total_duration = self.short_page_duration + duration;
+        if total_duration >= NODE_SWITCH_DELAY {
+            (self.client, self.short_page_duration) = (self.client.with_next_entry_node(), Duration::ZERO);
+            return;
+        }
+        let prefix = page.certificate.header.ledger;
+        let is_end_of_epoch = prefix.is_closing() && prefix.size == self.position;
+        if !is_end_of_epoch
+            && borsh::object_length(&page.entries).is_ok_and(|length| length < MIN_FULL_PAGE_BYTES)
+        {
+            self.short_page_duration = total_duration;
         }
     }
 
     /// Returns `None` at the end. After an error, the same page can be asked for again.
     pub async fn read_page(&mut self) -> Result<Option<HistoryPage>, ClientError> {
-        self.start_fetch();
-        let Some(((page, frontier), duration)) = self.fetcher.finish_fetch().await? else { return Ok(None) };
+        let Some(fetch) = self.prefetch.take().or_else(|| self.start_fetch()) else { return Ok(None) };
+        let (result, duration) = fetch.await.map_err(|error| match error.try_into_panic() {
+            Ok(panic) => std::panic::resume_unwind(panic),
+            // The runtime is shutting down, and has cancelled the fetch before the caller.
+            Err(error) => {
+                let failure = NodeFailure::Connection(error.to_string());
+                ClientError::Unknown { failures: vec![(self.client.get_bank(), failure)] }
+            }
+        })?;
+        let (page, frontier) = result?;
         let is_continuous = self.frontier.as_ref().is_none_or(|previous| *previous == page.frontier);
         let is_last = frontier.get_size() == self.ledger.size;
         if !is_continuous || (is_last && frontier.compute_root() != self.ledger.history_root) {
@@ -162,10 +192,16 @@ impl HistoryReader {
         }
         self.position = frontier.get_size();
         self.frontier = Some(frontier);
-        let prefix = page.certificate.header.ledger;
-        let is_end_of_epoch = prefix.is_closing() && prefix.size == self.position;
-        self.fetcher.switch_node_if_slow(duration, || !is_end_of_epoch && is_short_page(&page.entries));
-        self.start_fetch();
+        self.switch_node_if_slow(&page, duration);
+        self.prefetch = self.start_fetch();
         Ok(Some(page))
+    }
+}
+
+impl Drop for HistoryReader {
+    fn drop(&mut self) {
+        if let Some(fetch) = &self.prefetch {
+            fetch.abort();
+        }
     }
 }

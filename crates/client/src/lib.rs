@@ -16,10 +16,8 @@ mod client;
 mod config;
 mod conflict;
 mod connection;
-mod debit_history;
 mod delivery;
 mod download;
-mod entry_listing;
 mod entry_routing;
 mod entry_selector;
 mod epoch_store;
@@ -34,7 +32,6 @@ mod member_update;
 mod node;
 mod node_table;
 mod operator;
-mod page_fetcher;
 mod queue;
 mod read;
 mod receipt;
@@ -46,12 +43,10 @@ mod verifier;
 pub use client::{Client, ClientOptions, DEFAULT_HEDGE_DELAY, DEFAULT_TIMEOUT, get_unix_ms};
 pub use config::ClientConfig;
 pub use connection::PING_REQUEST;
-pub use debit_history::{DebitPage, DebitReader};
 pub use delivery::{
     DeliveredMessage, MAX_DELIVERED_FILE_BYTES, MessageError, check_deliverable, check_delivered_encoding,
     seal_message,
 };
-pub use entry_listing::ChainCheckpoint;
 pub use epoch_store::copy_verified_state;
 pub use error::{ClientError, NodeFailure};
 pub use feed::{Feed, FeedPage, list_page_movements};

@@ -10,7 +10,6 @@ mod allowance;
 mod batches;
 mod cancellations;
 mod controls;
-mod entry_chains;
 mod execution;
 mod governance;
 mod hashed;

@@ -147,9 +147,7 @@ impl Ledger {
             frontier: Frontier::default(),
             time_ms: 0,
         };
-        let mut ledger = Self::from_snapshot(genesis, snapshot)?;
-        ledger.add_missing_chains();
-        Ok(ledger)
+        Self::from_snapshot(genesis, snapshot)
     }
 
     pub fn from_snapshot(genesis: Arc<Genesis>, snapshot: LedgerSnapshot) -> Result<Self, Error> {

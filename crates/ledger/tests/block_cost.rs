@@ -34,8 +34,8 @@ fn count_hashed_bytes(member_count: usize) -> u64 {
 #[test]
 fn a_block_hashes_only_the_paths_of_the_members_that_it_touches() {
     let [small_bytes, large_bytes] = [8, 512].map(count_hashed_bytes);
-    // Six more levels in the trees of the accounts, allowances, senders, streaks and entry chains, of 65 bytes for each node.
-    assert!(large_bytes <= small_bytes + 6 * 5 * 65 + 10, "{small_bytes} and {large_bytes} bytes");
+    // Six more levels in the trees of the accounts, allowances, senders and streaks, of 65 bytes for each node.
+    assert!(large_bytes <= small_bytes + 6 * 4 * 65 + 10, "{small_bytes} and {large_bytes} bytes");
 }
 
 /// A node checks each waiting motion again after each decision.

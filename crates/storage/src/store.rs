@@ -526,15 +526,6 @@ impl meridel_replica::History for DiskStore {
         Ok(entries)
     }
 
-    fn visit_entry_heads(
-        &self,
-        positions: Range<u64>,
-        max_bytes: usize,
-        visit: impl FnMut(&[u8]),
-    ) -> Result<(), StoreError> {
-        self.read_history(|history| history.visit_entry_heads(positions, max_bytes as u64, visit))
-    }
-
     fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {
         self.health.check()?;
         self.history.append_link(link);

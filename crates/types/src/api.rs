@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub use crate::latency::{LatencyHistogram, LatencyStage};
 use crate::{
-    Accusation, Allowance, BankId, Certificate, Controls, DismissalReason, Entry, EntryRangePage, EpochLink,
-    Error, Halt, Hash, HistoryPage, Item, MemberProof, Nonce, Rank, ReadProof, ReadQuery, Receipt,
-    SignedRecoveryOrder, SparsePage, SparseQuery, VotingKey,
+    Accusation, Allowance, BankId, Certificate, Controls, DismissalReason, Entry, EpochLink, Error, Halt,
+    Hash, HistoryPage, Item, MemberProof, Nonce, Rank, ReadProof, ReadQuery, Receipt, SignedRecoveryOrder,
+    VotingKey,
 };
 
 /// Each side of a stream sends these bytes first. The last one is the protocol version.
@@ -60,10 +60,6 @@ define_formats! {
         GetMemberProof,
         /// Answered with the voting keys that the node has loaded and can sign with.
         GetVotingKeys,
-        /// Answered with the entry chain of `bank` in a state of at least `ledger_size` entries, and with the first
-        /// of that chain's ranges from `position` on.
-        GetEntryRanges { bank: BankId, position: u64, ledger_size: u64 },
-        GetSparseHistory(Box<SparseQuery>),
     }
 
     pub enum Response {
@@ -78,8 +74,6 @@ define_formats! {
         Flags(FlagList),
         MemberProof(Box<MemberProof>),
         VotingKeys(Vec<VotingKey>),
-        EntryRanges(Box<EntryRangePage>),
-        SparseHistory(SparsePage),
     }
 
     pub enum ClientFrame {

@@ -71,14 +71,6 @@ impl Frontier {
         self.size += 1;
     }
 
-    /// Appends a complete subtree of 2^`level` leaves. The size must be a multiple of that.
-    pub fn push_subtree(&mut self, level: u32, root: Hash) {
-        let kept_count = self.peaks.len() - (self.size >> level).trailing_ones() as usize;
-        let peak = self.peaks.drain(kept_count..).rfold(root, |right, left| hash_children(&left, &right));
-        self.peaks.push(peak);
-        self.size += 1 << level;
-    }
-
     pub fn compute_root(&self) -> Hash {
         fold_peaks(&self.peaks)
     }

@@ -180,7 +180,7 @@ impl LeafPath {
         Self { index: index as u32, siblings: tree.build_path(index as u64) }
     }
 
-    pub(crate) fn compute_root(&self, leaf_hash: Hash, size: u32) -> Option<Hash> {
+    fn compute_root(&self, leaf_hash: Hash, size: u32) -> Option<Hash> {
         merkle::compute_path_root(leaf_hash, self.index.into(), size.into(), &self.siblings)
     }
 }

@@ -17,7 +17,7 @@ use tokio::{
     sync::Mutex,
 };
 
-use crate::mock_node::{LONG_DURATION, MockCluster, wait_until};
+use crate::mock_node::{LONG_DURATION, MockCluster};
 
 /// Carries what nodes send, in turns.
 pub struct Link {
@@ -114,28 +114,6 @@ async fn page_that_outlasts_the_timeout_continues_in_the_next_call() {
     let repeat_call = async { while client.poll_history(0).await.is_err() {} };
     tokio::time::timeout(Duration::from_secs(45), repeat_call).await.expect("the page arrives in time");
     assert_eq!(cluster.list_asked_nodes(), [0]);
-}
-
-#[tokio::test]
-async fn sparse_page_that_outlasts_the_timeout_continues_for_a_longer_ledger() {
-    let ((mut cluster, entry_bytes), link) = (start_cluster().await, Link::new(500_000));
-    link.insert_proxy(&mut cluster.endpoints[0].stream).await;
-    let client = cluster.build_client();
-    let start_reader = async |batch_id| {
-        client.submit_batch(&cluster.sign_batch(batch_id)).await.unwrap();
-        let ledger = client.read_state(None, false).await.unwrap().ledger;
-        client.read_debits(0..u64::MAX, ledger, None).await.unwrap()
-    };
-    let mut reader = start_reader("first").await;
-    let mut later_reader = start_reader("second").await;
-    tokio::select! {
-        _ = reader.read_page() => panic!("the page has arrived at once"),
-        () = wait_until(|| link.byte_count.load(Relaxed) > 100_000) => drop(reader),
-    }
-    // The aborted task of the first reader must end.
-    tokio::task::yield_now().await;
-    assert_eq!(later_reader.read_page().await.unwrap().unwrap().entries[0].0, 0);
-    assert!(link.byte_count.load(Relaxed) < entry_bytes + 50_000);
 }
 
 /// Truncates each large frame from `target`, and declares the shorter length.

@@ -2,7 +2,6 @@
 
 mod chains;
 mod conflicts;
-mod debits;
 mod downloads;
 mod epochs;
 mod failover;

@@ -128,39 +128,6 @@ impl MockLedger {
         HistoryPage { frontier, entries, consistency_proof, certificate }
     }
 
-    fn build_range_page(&mut self, bank: BankId, position: u64, ledger_size: u64) -> Option<EntryRangePage> {
-        let (certificate, size) = (self.commit_block(Vec::new()), self.tree.get_size());
-        let proof = self.ledger.prove_entry_chain(bank, certificate)?;
-        let start = position.max(proof.summary.start_position);
-        let next_position = (start + 2 * PAGE_LENGTH as u64).min(proof.chain.last_start).max(start);
-        let is_own =
-            |position: &u64| self.entries[*position as usize].list_debtors().any(|debtor| debtor == bank);
-        let ranges = (start..next_position).filter(is_own).map(|position| (position, position + 1)).collect();
-        let Ok(frontier) = self.tree.build_frontier(position);
-        let consistency_proofs =
-            [position, ledger_size].map(|old_size| self.build_consistency_proof(old_size, size));
-        Some(EntryRangePage {
-            proof,
-            start_root: frontier.compute_root(),
-            consistency_proofs,
-            ranges,
-            next_position,
-        })
-    }
-
-    fn build_consistency_proof(&self, old_size: u64, new_size: u64) -> Vec<Hash> {
-        let Ok(proof) = self.tree.build_consistency_proof(old_size, new_size);
-        proof
-    }
-
-    pub fn build_sparse_page(&self, query: &SparseQuery) -> SparsePage {
-        let read_entries = |positions: std::ops::Range<u64>, _| {
-            Ok(positions.take(PAGE_LENGTH).map(|position| self.entries[position as usize].clone()).collect())
-        };
-        let Ok(page) = SparsePage::build(query, &self.tree, read_entries, 1500);
-        page
-    }
-
     /// Returns the answer of an honest node.
     pub fn answer_request(&mut self, request: &Request) -> Response {
         let receipt = match request {
@@ -173,18 +140,6 @@ impl MockLedger {
             Request::Read(query) => return Response::Read(Box::new(self.build_read_proof(query))),
             Request::GetHistory { position, limit } => {
                 return Response::History(self.build_page(*position, *limit as usize));
-            }
-            &Request::GetEntryRanges { bank, position, ledger_size } => {
-                match self.build_range_page(bank, position, ledger_size) {
-                    Some(page) => return Response::EntryRanges(Box::new(page)),
-                    None => Err(ErrorCode::NotFound.with("no such chain")),
-                }
-            }
-            Request::GetSparseHistory(query) => {
-                return Response::SparseHistory(self.build_sparse_page(query));
-            }
-            &Request::GetConsistencyProof { old_size, new_size } => {
-                return Response::ConsistencyProof(self.build_consistency_proof(old_size, new_size));
             }
             Request::GetEpochLinks { first_epoch } => {
                 let links = self.links.iter().skip(*first_epoch as usize).take(PAGE_LENGTH);

@@ -63,7 +63,7 @@ impl Journal {
             let start = self.client.find_position_by_time(today.get_start_ms(), end).await?.max(start);
             let mut reader = self.client.read_history(start, ledger).with_end(end);
             while let Some(page) = reader.read_page().await? {
-                let debits = list_debits(&select_own_entries(self.client.get_bank(), page.into()));
+                let debits = list_debits(&select_own_entries(self.client.get_bank(), page));
                 let remaining = UnscannedUsage { day, positions: reader.get_position()..end };
                 let record = move |records: Records| {
                     debits.iter().try_for_each(|debit| add_lost_usage(records, debit))?;

@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::Result;
-use meridel_client::{Client, DebitPage, HistoryReader};
-use meridel_types::{BankId, Entry, EntryBody, LedgerCommitment};
+use meridel_client::{Client, HistoryReader};
+use meridel_types::{BankId, Entry, EntryBody, HistoryPage, LedgerCommitment};
 
 /// Returns the batches of `bank` and the resolutions of its transfers, with their positions. Each resolution
 /// loses the transfers of the other banks.
-pub(super) fn select_own_entries(bank: BankId, page: DebitPage) -> Vec<(u64, Entry)> {
+pub(super) fn select_own_entries(bank: BankId, page: HistoryPage) -> Vec<(u64, Entry)> {
     let select = |(position, mut entry): (u64, Entry)| {
         let is_own = match &mut entry.body {
             EntryBody::Batch { batch, .. } => batch.debtor == bank,
@@ -20,7 +20,7 @@ pub(super) fn select_own_entries(bank: BankId, page: DebitPage) -> Vec<(u64, Ent
         };
         is_own.then_some((position, entry))
     };
-    page.entries.into_iter().filter_map(select).collect()
+    std::iter::zip(page.frontier.get_size().., page.entries).filter_map(select).collect()
 }
 
 /// Reads a range that the index does not continue. It goes on past the end until each transfer that was queued in
@@ -49,9 +49,7 @@ impl RangeReader {
             None if !self.waiting_counts.is_empty() => (self.later_reader.read_page().await?, false),
             page => (page, true),
         };
-        let Some(mut entries) = page.map(|page| select_own_entries(self.bank, page.into())) else {
-            return Ok(None);
-        };
+        let Some(mut entries) = page.map(|page| select_own_entries(self.bank, page)) else { return Ok(None) };
         entries.retain(|(_, entry)| is_in_range || entry.as_batch().is_none());
         for (position, entry) in &entries {
             self.waiting_counts.insert(*position, entry.count_queued_transfers());

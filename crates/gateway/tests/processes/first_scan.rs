@@ -9,11 +9,7 @@ use std::{
 };
 
 use meridel_client::{ClientConfig, NodeEndpoint};
-use meridel_index::{Freshness, HistoryIndex};
-use meridel_types::{
-    BankId, Batch, MotionAction, SignatureScheme,
-    testing::{derive_secrets, get_euro},
-};
+use meridel_types::{Batch, MotionAction, SignatureScheme, testing::derive_secrets};
 
 use crate::{fixture::*, proxy::start_proxy};
 
@@ -50,11 +46,11 @@ pub fn add_large_batches(cluster: &Cluster, bank_index: usize, id_prefix: &str, 
     }
 }
 
-/// Returns whether a gateway of bank 0 pays before it has downloaded `MAX_FORWARDED_BYTES`.
-fn pays_within_download_limit(cluster: &Cluster, batch_id: &str) -> bool {
+/// Returns whether a new gateway of bank 0 pays before it has downloaded `MAX_FORWARDED_BYTES`.
+fn pays_within_download_limit(cluster: &Cluster) -> bool {
     let is_stalled = Arc::new(AtomicBool::new(false));
     let gateway = start_behind_proxy(cluster, CONFIG, Arc::clone(&is_stalled), || true);
-    let is_paid = || gateway.post_json("wait_ms=100", &build_json(batch_id, &[(0, 1)])).status == 200;
+    let is_paid = || gateway.post_json("wait_ms=100", &build_json("first", &[(0, 1)])).status == 200;
     wait_until(|| is_stalled.load(Ordering::Relaxed) || is_paid());
     !is_stalled.load(Ordering::Relaxed)
 }
@@ -67,47 +63,14 @@ fn scan_downloads_no_entry_again_for_each_epoch() {
         let member = derive_secrets(index, 0, SignatureScheme::Ed25519).build_member(Default::default());
         cluster.pass_motion(MotionAction::Register { member: member.into() });
     }
-    assert!(pays_within_download_limit(&cluster, "first"));
-}
-
-/// The history index downloads all entries in the background, which the proxy would count.
-fn update_history_index(cluster: &Cluster) {
-    let (index, runtime) =
-        (HistoryIndex::open(cluster.open_client(0)).unwrap(), tokio::runtime::Runtime::new().unwrap());
-    runtime.block_on(index.update_index(Freshness::Fresh)).unwrap();
-    runtime.block_on(index.save_records()).unwrap();
+    assert!(pays_within_download_limit(&cluster));
 }
 
 #[apply(register_test!)]
-fn gateway_downloads_only_its_own_entries_before_it_pays() {
+fn known_issue_a_gateway_downloads_the_batches_of_other_banks_before_it_pays() {
     let cluster = Cluster::start();
-    // First with a new journal, and then after a restart.
-    for (round, batch_id) in [(1, "first"), (2, "second")] {
-        for uetr_number in [10 * round, 10 * round + 1] {
-            add_large_batches(&cluster, 2, &format!("other-{uetr_number}"), 30);
-            cluster.submit_batch(cluster.build_batch(&format!("library-{uetr_number}"), &[(uetr_number, 1)]));
-        }
-        update_history_index(&cluster);
-        assert!(pays_within_download_limit(&cluster, batch_id));
-        let gateway = cluster.start_gateway(0);
-        for uetr_number in [10 * round, 10 * round + 1] {
-            let answer =
-                gateway.post_json("", &build_json(&format!("copy-{uetr_number}"), &[(uetr_number, 1)]));
-            assert_eq!(answer.status, 409, "{answer:?}");
-        }
-    }
-}
-
-#[apply(register_test!)]
-fn known_issue_a_return_waits_for_the_batches_of_other_banks() {
-    let cluster = Cluster::start_at_noon();
-    cluster.submit_batch(cluster.build_batch("credit", &[(1, 500)]));
-    add_large_batches(&cluster, 2, "other", 3);
-    let (client, runtime) = (cluster.open_client(1), tokio::runtime::Runtime::new().unwrap());
-    let index = HistoryIndex::open(client).unwrap();
-    let build = index.build_return(build_uetr(1), BankId::from_devnet_index(0), get_euro(), 500);
-    runtime.block_on(build).unwrap().unwrap();
-    assert_eq!(index.get_size(), 4, "the known issue is fixed if a return needs no index of all entries");
+    add_large_batches(&cluster, 2, "other", 60);
+    assert!(!pays_within_download_limit(&cluster), "the known issue is fixed if it pays");
 }
 
 #[apply(register_test!)]

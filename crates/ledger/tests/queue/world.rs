@@ -9,9 +9,8 @@ use std::{
 use meridel_ledger::{BatchRecords, Execution, Ledger, LedgerSnapshot};
 use meridel_reference::{BatchSignature, Event, Findings, Key, KeyState, Reference};
 use meridel_types::{
-    Approval, Batch, Certificate, Currency, CurrencyDefinition, Entry, EntryChain, GenesisAccount, Hash,
-    Header, Item, MotionAction, Outcome, Priority, RULES_VERSION, StatementKind, TradeTerms, decode, encode,
-    testing::get_euro,
+    Approval, Batch, Currency, CurrencyDefinition, Entry, GenesisAccount, Item, MotionAction, Outcome,
+    Priority, RULES_VERSION, TradeTerms, decode, encode, testing::get_euro,
 };
 
 use crate::support::{Fixture, get_bank};
@@ -36,10 +35,6 @@ pub struct World {
     replayed: (Ledger, BatchRecords),
     unreplayed: Vec<Entry>,
     batch_count: usize,
-    /// By debtor, from the encodings of the entries, as a node lists them.
-    chains: Vec<EntryChain>,
-    /// A proof needs a certificate, whose signatures `check_chains` does not verify.
-    certificate: Option<Arc<Certificate>>,
 }
 
 impl World {
@@ -70,8 +65,6 @@ impl World {
             key_states: HashMap::new(),
             unreplayed: Vec::new(),
             batch_count: 0,
-            chains: vec![EntryChain::default(); balances.len()],
-            certificate: None,
         }
     }
 
@@ -101,7 +94,6 @@ impl World {
         self.entries = block.entries.into_iter().map(|executed| executed.entry).collect();
         self.check_entries();
         self.check_state();
-        self.check_chains();
         self.unreplayed.extend(self.entries.iter().cloned());
         if self.fixture.ledger.is_closing() || self.unreplayed.len() > 20 {
             self.check_replay();
@@ -148,34 +140,6 @@ impl World {
         if !ledger.is_closing() {
             // A leader that proposes no further block must leave nothing that could end.
             assert_eq!(state.find_overdue_transfer(ledger.get_time_ms(), ledger.is_resolution_due()), None);
-        }
-    }
-
-    fn check_chains(&mut self) {
-        let Fixture { ledger, consortium, .. } = &self.fixture;
-        let header = Header {
-            epoch: ledger.get_membership().get_epoch(),
-            view: 0,
-            height: 0,
-            parent_hash: Hash::ZERO,
-            payload_hash: Hash::ZERO,
-            read_root: Hash::ZERO,
-            read_count: 0,
-            ledger: ledger.compute_commitment(),
-        };
-        let first = self.certificate.get_or_insert_with(|| {
-            consortium.certify(ledger.get_membership(), StatementKind::Commit, header)
-        });
-        let certificate = Arc::new(Certificate { header, ..Certificate::clone(first) });
-        for (bank, chain) in (0..).map(get_bank).zip(&mut self.chains) {
-            let Some(proof) = ledger.prove_entry_chain(bank, Arc::clone(&certificate)) else { return };
-            for (position, entry) in (ledger.get_size() - self.entries.len() as u64..).zip(&self.entries) {
-                if position >= proof.summary.start_position && Entry::has_encoded_debtor(&encode(entry), bank)
-                {
-                    chain.push_range(position..position + 1);
-                }
-            }
-            assert_eq!((proof.verify_chain(bank), proof.chain), (Ok(()), *chain));
         }
     }
 

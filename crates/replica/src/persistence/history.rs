@@ -4,10 +4,7 @@
 use std::{ops::Range, sync::Arc};
 
 use meridel_ledger::Ledger;
-use meridel_types::{
-    BankId, Certificate, Entry, EpochLink, ExecutedEntry, Hash, HistoryPage, SparsePage, SparseQuery,
-    merkle::Frontier,
-};
+use meridel_types::{Certificate, Entry, EpochLink, ExecutedEntry, Hash, HistoryPage, merkle::Frontier};
 
 use crate::{
     EntryRange, Fallible, History, HistoryPrefix, RepairStep, StoreError, StoredRange,
@@ -16,8 +13,6 @@ use crate::{
 
 /// A page is read on the thread that votes, so it must take only a few milliseconds.
 pub(crate) const PAGE_BYTES: usize = 256 << 10;
-/// The same for a scan that neither decodes nor sends the batches.
-const SCAN_BYTES: usize = 2 << 20;
 
 /// What the reads of the history have cost since the store was opened.
 #[derive(Clone, Copy, Debug, Default)]
@@ -124,30 +119,6 @@ impl<'a, H: History> HistoryReader<'a, H> {
             if start < end { self.history.read_entries(start, end, max_bytes)? } else { Vec::new() };
         let consistency_proof = self.build_consistency_proof(start + entries.len() as u64, size)?;
         Ok(HistoryPage { frontier: self.build_frontier(start)?, entries, consistency_proof, certificate })
-    }
-
-    /// `query` must be valid, and its `ledger_size` at most that of the history.
-    pub fn build_sparse_page(&self, query: &SparseQuery) -> Fallible<SparsePage> {
-        let read_entries = |positions: Range<u64>, max_bytes| {
-            self.history.read_entries(positions.start, positions.end, max_bytes)
-        };
-        Ok(SparsePage::build(query, self.history, read_entries, PAGE_BYTES)?)
-    }
-
-    /// Returns the ranges of the entries of `bank` among the first of `positions`, and the position after those.
-    pub fn list_entry_ranges(&self, bank: BankId, positions: Range<u64>) -> Fallible<(Vec<(u64, u64)>, u64)> {
-        let (mut ranges, mut position) = (Vec::<(u64, u64)>::new(), positions.start);
-        if !positions.is_empty() {
-            self.history.visit_entry_heads(positions, SCAN_BYTES, |encoded| {
-                if Entry::has_encoded_debtor(encoded, bank) {
-                    let start =
-                        ranges.pop_if(|(_, end)| *end == position).map_or(position, |(start, _)| start);
-                    ranges.push((start, position + 1));
-                }
-                position += 1;
-            })?;
-        }
-        Ok((ranges, position))
     }
 
     /// Proves the first entries of the non-empty `positions` against the history of `size` stored entries.

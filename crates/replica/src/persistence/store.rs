@@ -186,18 +186,6 @@ pub trait History: ProofSource<Error = StoreError> {
         Ok(EncodedEntries::from_entries(&self.read_entries(start, end, max_bytes)?))
     }
 
-    /// Passes the encodings of the first of the non-empty `positions` to `visit`, at the cost of reading about
-    /// `max_bytes`. A store may shorten them as far as [`Entry::has_encoded_debtor`] allows.
-    fn visit_entry_heads(
-        &self,
-        positions: Range<u64>,
-        max_bytes: usize,
-        visit: impl FnMut(&[u8]),
-    ) -> Result<(), StoreError> {
-        self.read_encoded_entries(positions.start, positions.end, max_bytes)?.iter().for_each(visit);
-        Ok(())
-    }
-
     /// Returns true while reads of the archive fail without counting in [`Self::count_archive_timeouts`].
     fn is_archive_hung(&self) -> bool {
         false

@@ -45,7 +45,6 @@ impl Availability<'_> {
         let size = self.chain.ledger.get_size();
         match *request {
             Request::GetReceipt { position } | Request::GetHistory { position, .. } => position < size,
-            Request::GetSparseHistory(ref query) => query.ledger_size <= size,
             Request::GetConsistencyProof { old_size, new_size } => old_size <= new_size && new_size <= size,
             _ => false,
         }

@@ -1,9 +1,7 @@
 //! Answers the requests for receipts, pages and proofs from the stored history.
 
-use meridel_ledger::Ledger;
 use meridel_types::{
-    BankId, BatchKey, BatchResult, Decision, Entry, EntryBody, EntryRangePage, Error, ErrorCode,
-    MotionAction, Receipt,
+    BankId, BatchKey, BatchResult, Decision, Entry, EntryBody, Error, ErrorCode, MotionAction, Receipt,
     api::{Request, Response},
 };
 
@@ -37,10 +35,6 @@ impl<H: History, T: TableReader> HistoryQueries<'_, H, T> {
             Request::GetReceipt { position } if position < size => self.build_receipt(position, None),
             Request::FindReceipt { debtor, batch_id } => self.find_receipt(debtor, &batch_id),
             Request::GetHistory { position, limit } if position <= size => self.read_history(position, limit),
-            Request::GetSparseHistory(query) if query.ledger_size <= size => match query.validate() {
-                Ok(()) => Ok(Ok(Response::SparseHistory(self.history.stored.build_sparse_page(&query)?))),
-                Err(error) => Ok(Err(error)),
-            },
             Request::GetConsistencyProof { old_size, new_size }
                 if old_size <= new_size && new_size <= size =>
             {
@@ -51,38 +45,6 @@ impl<H: History, T: TableReader> HistoryQueries<'_, H, T> {
             _ => Ok(Err(ErrorCode::NotFound
                 .with(format!("the request is outside this node's history of {size} entries")))),
         }
-    }
-
-    /// Answers [`Request::GetEntryRanges`]. `ledger` is the state after the stored history.
-    pub fn list_entry_ranges(
-        &self,
-        ledger: &Ledger,
-        bank: BankId,
-        position: u64,
-        ledger_size: u64,
-    ) -> Answer {
-        let (stored, size) = (&self.history.stored, ledger.get_size());
-        let Some(certificate) = self.history.commit else {
-            return Ok(Err(ErrorCode::Unavailable.with("no block of this epoch has been committed yet")));
-        };
-        let proof = ledger.prove_entry_chain(bank, certificate.to_arc());
-        let Some(proof) = proof.filter(|_| position.max(ledger_size) <= size) else {
-            return Ok(Err(ErrorCode::NotFound
-                .with(format!("this node's state of {size} entries has no such entry chain of {bank}"))));
-        };
-        // The chain itself states its last range.
-        let positions = position.max(proof.summary.start_position)..proof.chain.last_start;
-        let (ranges, next_position) = stored.list_entry_ranges(bank, positions)?;
-        Ok(Ok(Response::EntryRanges(Box::new(EntryRangePage {
-            proof,
-            start_root: stored.build_frontier(position)?.compute_root(),
-            consistency_proofs: [
-                stored.build_consistency_proof(position, size)?,
-                stored.build_consistency_proof(ledger_size, size)?,
-            ],
-            ranges,
-            next_position,
-        }))))
     }
 
     /// Answers a submission whose entry is at `position`.

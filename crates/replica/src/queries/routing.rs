@@ -11,7 +11,7 @@ use super::{
     reads::select_authentic_blocks,
 };
 use crate::{
-    Fallible, MarkedBlock, Replica, RequestId, Store, TableReader, Work,
+    Fallible, MarkedBlock, Replica, RequestId, Store, Work,
     data_path::inline_work::Duty,
     message::compute_marker_key,
     ordering::monitor::RaisedFlag,
@@ -89,19 +89,14 @@ impl<S: Store> Replica<S> {
             Request::GetReceipt { .. }
             | Request::FindReceipt { .. }
             | Request::GetHistory { .. }
-            | Request::GetSparseHistory(_)
-            | Request::GetConsistencyProof { .. } => self.get_history_queries().answer_request(request)?,
-            Request::GetEntryRanges { bank, position, ledger_size } => self
-                .get_history_queries()
-                .list_entry_ranges(&self.chain.ledger, bank, position, ledger_size)?,
+            | Request::GetConsistencyProof { .. } => {
+                let queries = HistoryQueries {
+                    history: CertifiedHistory::new(&self.storage, &self.chain),
+                    table: self.storage.get_table(),
+                };
+                queries.answer_request(request)?
+            }
         }))
-    }
-
-    fn get_history_queries(&self) -> HistoryQueries<'_, S, impl TableReader> {
-        HistoryQueries {
-            history: CertifiedHistory::new(&self.storage, &self.chain),
-            table: self.storage.get_table(),
-        }
     }
 
     /// Returns the time of the next step. A receipt needs the whole tree that its certificate covers, so a

@@ -1,7 +1,7 @@
 //! Open requests, reads and answers from the history, without a cluster.
 
 use meridel_types::{
-    ErrorCode, Hash, Item, Nonce, Payload, ReadQuery, SparseQuery,
+    ErrorCode, Hash, Item, Nonce, Payload, ReadQuery,
     api::{Request, Response},
     encode,
 };
@@ -13,10 +13,6 @@ use super::{
     requests::{EntrySource, MAX_STORED_RECEIPT_BYTES, Requests},
 };
 use crate::{MarkedBlock, Output, persistence::tests::TestNode, testing::get_bank};
-
-fn build_sparse_request(ranges: &[(u64, u64)], ledger_size: u64) -> Request {
-    Request::GetSparseHistory(Box::new(SparseQuery { start: 0, end: 3, ranges: ranges.into(), ledger_size }))
-}
 
 fn commit_markers(node: &mut TestNode, read_markers: &[Hash]) -> MarkedBlock {
     node.commit_block(Payload { items: Vec::new(), read_markers: read_markers.to_vec() })
@@ -128,11 +124,6 @@ fn a_node_that_is_not_current_answers_only_what_cannot_be_outdated() {
         (Request::GetReceipt { position: 2 }, [true, true, false, false]),
         (Request::GetReceipt { position: 3 }, [true, false, false, false]),
         (Request::GetHistory { position: 3, limit: 1 }, [true, false, false, false]),
-        (
-            Request::GetEntryRanges { bank: get_bank(0), position: 0, ledger_size: 3 },
-            [true, false, false, false],
-        ),
-        (build_sparse_request(&[(1, 2)], 3), [true, true, false, false]),
         (Request::GetConsistencyProof { old_size: 1, new_size: 3 }, [true, true, false, false]),
     ] {
         let are_admitted = states.map(|(chain, is_recovering, age_ms)| {
@@ -186,12 +177,6 @@ fn the_history_gives_a_proof_or_the_cause_of_its_refusal() {
         (Request::GetHistory { position: 1, limit: u32::MAX }, None),
         (Request::GetHistory { position: 3, limit: 1 }, None),
         (Request::GetHistory { position: 4, limit: 1 }, Some(ErrorCode::NotFound)),
-        (build_sparse_request(&[(1, 2)], 3), None),
-        (build_sparse_request(&[(0, 2)], 3), Some(ErrorCode::Unavailable)),
-        (build_sparse_request(&[(1, 2)], 4), Some(ErrorCode::NotFound)),
-        (build_sparse_request(&[(1, 4)], 3), Some(ErrorCode::Malformed)),
-        (build_sparse_request(&[(1, 1)], 3), Some(ErrorCode::Malformed)),
-        (build_sparse_request(&[(2, 3), (1, 2)], 3), Some(ErrorCode::Malformed)),
         (Request::GetConsistencyProof { old_size: 1, new_size: 3 }, None),
         (Request::GetConsistencyProof { old_size: 2, new_size: 1 }, Some(ErrorCode::NotFound)),
     ] {
@@ -204,23 +189,5 @@ fn the_history_gives_a_proof_or_the_cause_of_its_refusal() {
             _ => Ok(()),
         };
         assert_eq!(result.err().map(|error| error.code), expected, "{request:?}");
-    }
-}
-
-#[test]
-fn entry_ranges_are_refused_outside_the_state() {
-    let node = TestNode::new(&[3]);
-    let queries = HistoryQueries { history: node.get_certified_history(), table: node.storage.get_table() };
-    for (bank_index, position, ledger_size, is_answered) in
-        [(0, 0, 3, true), (1, 3, 0, true), (9, 0, 3, false), (0, u64::MAX, 3, false), (0, 0, 4, false)]
-    {
-        let bank = get_bank(bank_index);
-        match build_response(queries.list_entry_ranges(&node.chain.ledger, bank, position, ledger_size))
-            .unwrap()
-        {
-            Response::EntryRanges(page) => assert!(is_answered && page.proof.verify_chain(bank).is_ok()),
-            Response::Error(error) => assert!(!is_answered && error.code == ErrorCode::NotFound),
-            response => panic!("{response:?}"),
-        }
     }
 }

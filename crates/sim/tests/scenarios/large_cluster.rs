@@ -160,10 +160,6 @@ fn the_next_leader_of_sixty_five_voters_on_10_mbit_s_commits_soon_after_a_crash(
     cluster.start_and_warm_up()?;
     let view = cluster.find_status(64).unwrap().view;
     cluster.crash_node(cluster.get_leader());
-    // One crash in four shows only after up to 300 ms, which no leader can shorten.
-    while cluster.get_status(64).peers.iter().all(|peer| peer.is_connected) {
-        cluster.run_for(MILLISECOND_US / 10)?;
-    }
     cluster.submit_load_batch(64, 10);
     let start_us = cluster.get_time_us();
     while cluster.get_ledger_size() == 0 {

@@ -305,20 +305,6 @@ impl History {
         Ok(())
     }
 
-    /// As [`Part::visit_entry_heads`]. It also stops at the end of the first position's part.
-    pub fn visit_entry_heads(
-        &self,
-        positions: Range<u64>,
-        max_bytes: u64,
-        visit: impl FnMut(&[u8]),
-    ) -> Result<()> {
-        if let Some(gap) = self.get_gap().filter(|gap| gap.contains(&positions.start)) {
-            return Err(Error::Missing(format!("entry {} is in the gap {gap:?}", positions.start)));
-        }
-        let part = self.select_part(positions.start);
-        part.visit_entry_heads(positions.start..positions.end.min(part.get_end()), max_bytes, visit)
-    }
-
     /// Passes each of `positions`, and its encoded entry, to `visit`, in bounded memory.
     pub fn scan_entries(
         &self,

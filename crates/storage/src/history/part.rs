@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use meridel_types::{
-    ENTRY_HEAD_BYTES, Entry, Hash,
+    Entry, Hash,
     merkle::{self, Frontier, ProofSource},
 };
 
@@ -21,10 +21,6 @@ use crate::{
 const MAX_UNHASHED_BYTES: u64 = 4096;
 /// The most offsets in one read.
 const MAX_RANGE_COUNT: u64 = 1024;
-/// A separate read of an entry's head costs as much as this many bytes of a longer read.
-const HEAD_COST_BYTES: u64 = 16 << 10;
-/// Bounds one read of entries of up to `HEAD_COST_BYTES`.
-const MAX_SHORT_READ_COUNT: usize = 128;
 
 fn get_encoded_length(record_length: u64) -> u64 {
     if record_length > MAX_UNHASHED_BYTES { record_length - 32 } else { record_length }
@@ -128,43 +124,6 @@ impl Part {
                 return Ok(byte_count);
             }
         }
-    }
-
-    /// Like [`Self::visit_entries`], but passes only the head of a long entry unless [`Entry::needs_whole_encoding`].
-    pub fn visit_entry_heads(
-        &self,
-        mut positions: Range<u64>,
-        max_bytes: u64,
-        mut visit: impl FnMut(&[u8]),
-    ) -> Result<()> {
-        let is_short = |range: &Range<u64>| range.end - range.start <= HEAD_COST_BYTES;
-        let mut byte_count = 0;
-        while !positions.is_empty() {
-            let end = positions.end.min(positions.start.saturating_add(MAX_RANGE_COUNT));
-            let ranges = self.read_ranges(positions.start..end)?;
-            let runs = ranges.chunk_by(|left, right| is_short(left) && is_short(right));
-            for ranges in runs.flat_map(|run| run.chunks(MAX_SHORT_READ_COUNT)) {
-                let start = ranges[0].start;
-                if !is_short(&ranges[0])
-                    && let head = self.entries.data.read(start..start + ENTRY_HEAD_BYTES as u64)?
-                    && !Entry::needs_whole_encoding(&head)
-                {
-                    visit(&head);
-                    byte_count += HEAD_COST_BYTES;
-                } else {
-                    self.entries.visit_ranges(ranges, |record| {
-                        visit(split_record(record).0);
-                        byte_count += record.len() as u64;
-                        Ok(())
-                    })?;
-                }
-                if byte_count >= max_bytes {
-                    return Ok(());
-                }
-            }
-            positions.start = end;
-        }
-        Ok(())
     }
 
     pub fn read_entry(&self, position: u64) -> Result<Entry> {

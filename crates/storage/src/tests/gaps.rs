@@ -57,7 +57,6 @@ pub fn compare_served_reads(store: &DiskStore, entries: &[ExecutedEntry], size: 
     if gap.end < end {
         let expected = entries[gap.end as usize..size].iter().map(|executed| &executed.entry);
         assert!(store.read_entries(gap.end, end, usize::MAX).unwrap().iter().eq(expected));
-        super::harness::compare_entry_heads(store, entries, gap.end..end).unwrap();
     }
 }
 
@@ -65,8 +64,6 @@ fn compare_reads(store: &DiskStore, entries: &[ExecutedEntry], size: usize) {
     compare_served_reads(store, entries, size);
     let gap = store.get_history_gap().unwrap_or_default();
     assert!(gap.clone().all(|position| store.read_entries(position, position + 1, 1).is_err()));
-    super::harness::compare_entry_heads(store, entries, 0..gap.start).unwrap();
-    assert!(gap.is_empty() || super::harness::compare_entry_heads(store, entries, 0..size as u64).is_err());
 }
 
 /// Takes a store with `size` entries to all of `entries`, in small steps. It skips `skipped` if it

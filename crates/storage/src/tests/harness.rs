@@ -407,7 +407,6 @@ impl Harness {
             assert!(store.read_encoded_entries(start, end, max_bytes)?.decode_entries().unwrap() == expected);
             start += expected.len() as u64;
         }
-        compare_entry_heads(store, entries, 0..size)?;
         let tree: Tree = entries.iter().map(|entry| entry.leaf_hash).collect();
         for (level, index) in (0..20).flat_map(|level| (0..size >> level).map(move |index| (level, index))) {
             assert_eq!(Ok(store.get_subtree_hash(level, index)?), tree.get_subtree_hash(level, index));
@@ -433,24 +432,4 @@ impl Harness {
         assert!(store.read_epoch_link(links.len() as u64).is_err());
         Ok(())
     }
-}
-
-pub fn compare_entry_heads(
-    store: &DiskStore,
-    entries: &[ExecutedEntry],
-    positions: std::ops::Range<u64>,
-) -> Result<(), StoreError> {
-    let mut position = positions.start;
-    while position < positions.end {
-        let start = position;
-        store.visit_entry_heads(start..positions.end, 20_000, |head| {
-            let encoded = &entries[position as usize].encoded;
-            let is_enough =
-                head.len() == meridel_types::ENTRY_HEAD_BYTES && !Entry::needs_whole_encoding(encoded);
-            assert!(head == encoded || (is_enough && encoded.starts_with(head)), "entry {position} differs");
-            position += 1;
-        })?;
-        assert!((start + 1..=positions.end).contains(&position));
-    }
-    Ok(())
 }

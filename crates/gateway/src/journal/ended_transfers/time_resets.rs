@@ -33,13 +33,9 @@ fn find_reset_time_ms(entry: &Entry) -> Option<u64> {
 
 impl Journal {
     /// Stores the resets among `entries`. A scan calls it for each page, before the cursor passes that.
-    pub(in crate::journal) async fn record_time_resets(
-        &self,
-        entries: impl IntoIterator<Item = &Entry>,
-    ) -> Result<()> {
-        let resets =
-            Vec::from_iter(entries.into_iter().filter_map(|entry| Some((entry, find_reset_time_ms(entry)?))));
-        for (entry, to_ms) in resets {
+    pub(in crate::journal) async fn record_time_resets(&self, entries: &[Entry]) -> Result<()> {
+        for entry in entries {
+            let Some(to_ms) = find_reset_time_ms(entry) else { continue };
             self.client.fetch_membership(entry.epoch + 1).await?;
             let links = self.client.fetch_links_before(entry.epoch + 1).await?;
             let closings = Vec::from_iter(links.iter().map(|link| link.certificate.header.ledger));
@@ -74,10 +70,9 @@ impl Journal {
         let acceptance_ms = self.database.run_operation(find_first_acceptance_ms).await?;
         let start_ms = ledger_time_ms.saturating_sub(RETENTION_MS).min(acceptance_ms.unwrap_or(u64::MAX));
         let mut first_position = 0;
-        for (link, may_be_reset) in self.client.list_possible_resets().await? {
+        for link in self.client.fetch_links_before(self.client.get_verifier().get_newest_epoch()).await? {
             let closing = link.certificate.header.ledger;
             if std::mem::replace(&mut first_position, closing.size) < position
-                && may_be_reset
                 && closing.time_ms >= start_ms.saturating_sub(DAY_MS)
             {
                 self.record_time_resets(&self.client.read_closing_entries(&link).await?).await?;

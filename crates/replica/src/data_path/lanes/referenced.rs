@@ -5,8 +5,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 use super::Content;
 use crate::ContentId;
 
-/// A voter that lacks a batch stops at its block, and complains after a view timeout. One with half the quorum's rate
-/// stops for as long as the batch has taken. So a batch waits for slower voters after that timeout, or after this long.
+/// A voter that lacks a batch stops at its block. So a batch that has taken this long waits for slower voters.
 const MIN_DELAYED_US: u64 = 1_000_000;
 /// A delayed batch waits only for the voters that, at their rate so far, need less than this many times as long as the quorum.
 const MAX_DELAY_FACTOR: u64 = 3;
@@ -39,20 +38,19 @@ impl ReferencedBatch {
         &mut self,
         ends: impl Iterator<Item = u64> + Clone,
         required_count: usize,
-        (now_us, timeout_us): (u64, u64),
+        now_us: u64,
     ) -> bool {
-        let min_delayed_us = MIN_DELAYED_US.min(timeout_us);
         let (elapsed_us, length) = (now_us - self.started_us, self.positions.end - self.positions.start - 1);
         let mut byte_counts = ends.map(|end| end.saturating_sub(self.positions.start));
         if byte_counts.clone().filter(|byte_count| *byte_count >= length).count() >= required_count {
             self.quorum_duration_us.get_or_insert(elapsed_us);
         }
         match self.quorum_duration_us {
-            None => elapsed_us >= min_delayed_us,
+            None => elapsed_us >= MIN_DELAYED_US,
             Some(duration_us) => {
                 let min_bytes = u128::from(length) * u128::from(elapsed_us)
                     / u128::from(MAX_DELAY_FACTOR * duration_us.max(1));
-                duration_us >= min_delayed_us
+                duration_us >= MIN_DELAYED_US
                     && byte_counts.any(|byte_count| (min_bytes..length.into()).contains(&byte_count.into()))
             }
         }
@@ -108,12 +106,12 @@ impl ReferencedBatches {
         &mut self,
         ends: impl Iterator<Item = u64> + Clone,
         required_count: usize,
-        (now_us, timeout_us): (u64, u64),
+        now_us: u64,
     ) -> Vec<DueReference> {
         let build_reference = |batch: &mut ReferencedBatch| DueReference {
             start: batch.positions.start,
             content: Arc::clone(&batch.content),
-            is_delayed: batch.should_delay(ends.clone(), required_count, (now_us, timeout_us)),
+            is_delayed: batch.should_delay(ends.clone(), required_count, now_us),
             voters: std::mem::take(&mut batch.recipients),
         };
         self.0.iter_mut().filter(|batch| !batch.recipients.is_empty()).map(build_reference).collect()
@@ -142,12 +140,8 @@ mod tests {
             batches.push_batch(0, vec![0; 100_001], 0);
             let mut is_delayed = |quorum_end: u64, time_ms: u64| {
                 batches.queue_recipient(1, &(0..1));
-                batches.take_due(
-                    [quorum_end, quorum_end, 1_000 * percent].into_iter(),
-                    2,
-                    (1_000 * time_ms, 2_000_000),
-                )[0]
-                .is_delayed
+                batches.take_due([quorum_end, quorum_end, 1_000 * percent].into_iter(), 2, 1_000 * time_ms)[0]
+                    .is_delayed
             };
             quorum_ms.into_iter().for_each(|quorum_ms| _ = is_delayed(100_000, quorum_ms));
             assert_eq!(
@@ -155,17 +149,6 @@ mod tests {
                 expected,
                 "{quorum_ms:?} {now_ms} {percent}"
             );
-        }
-    }
-
-    #[test]
-    fn a_batch_that_has_outlasted_a_view_timeout_waits_for_slower_voters() {
-        for (quorum_us, expected) in [(299_000, false), (300_000, true)] {
-            let mut batches = ReferencedBatches::default();
-            batches.push_batch(0, vec![0; 100_001], 0);
-            batches.queue_recipient(1, &(0..1));
-            let due = batches.take_due([100_000, 100_000, 50_000].into_iter(), 2, (quorum_us, 300_000));
-            assert_eq!(due[0].is_delayed, expected);
         }
     }
 

@@ -5,10 +5,7 @@ use std::collections::VecDeque;
 use super::{DueReference, Forwarding, Lanes, MAX_LARGE_BATCH_BYTES, lane::LENGTH_PREFIX_BYTES};
 use crate::{
     ContentId, LaneData, LaneId, LaneRange, LaneReference, MAX_DIRECT_BATCH_BYTES, Message, SizeClass,
-    data_path::{
-        context::{Action, Context},
-        timing::Timing,
-    },
+    data_path::context::{Action, Context},
 };
 
 /// For each lane. The owner repeats the later ones.
@@ -160,16 +157,16 @@ impl Lanes {
     }
 
     /// Returns the references of the own lane that are due.
-    pub(super) fn take_references(&mut self, forwarding: &Forwarding, timing: &Timing) -> Vec<DueReference> {
+    pub(super) fn take_references(&mut self, forwarding: &Forwarding, now_us: u64) -> Vec<DueReference> {
         let quorum = self.quorums.quorum;
         self.senders
             .get_mut(SizeClass::Large as usize)
-            .map_or_else(Vec::new, |sender| sender.take_references(forwarding, quorum, timing))
+            .map_or_else(Vec::new, |sender| sender.take_references(forwarding, quorum, now_us))
     }
 
     /// Offers the batches of the due references for download, and returns the messages that name them.
     pub fn publish_references(&mut self, forwarding: &mut Forwarding, context: &Context) -> Vec<Action> {
-        let references = self.take_references(forwarding, &context.timing);
+        let references = self.take_references(forwarding, context.timing.now_us);
         let publish_reference = |DueReference { start, content, is_delayed, voters }| {
             let (epoch, id) = (context.get_epoch(), content.get_id());
             let min_bytes_per_s = forwarding.publish_content(&content, &context.timing);

@@ -78,10 +78,8 @@ pub(super) struct Sender {
     quorum_end: u64,
     /// The value of `quorum_end` when the window was last adjusted.
     counted_end: u64,
-    /// Since when the window has been full without an acknowledgment, and the end of the lane at that time.
-    full_since: Option<(u64, u64)>,
-    /// The end of the last full window that was acknowledged late. Its bytes allow no growth.
-    late_end: u64,
+    /// Since when the window has been full without an acknowledgment.
+    full_since_us: Option<u64>,
     /// When `quorum_end` last rose.
     pub progress_us: u64,
     /// The end of what cuts have named, which every voter needs now.
@@ -109,8 +107,7 @@ impl Sender {
                 .with_ramp(true),
             quorum_end: start,
             counted_end: start,
-            full_since: None,
-            late_end: start,
+            full_since_us: None,
             progress_us: 0,
             named_end: start,
             expectation: None,
@@ -174,24 +171,24 @@ impl Sender {
             self.progress_us = timing.now_us;
         }
         self.referenced.drop_through(lane.get_start());
+        if 2 * self.referenced.count_direct_bytes(counted_end, self.get_end()) >= self.window.get_size() {
+            self.window.allow_growth(acknowledged_bytes);
+        }
         let target_queue_us = self.delay_tolerance * TARGET_QUEUE_US[self.class as usize];
         // No status may leave while the lanes wait for each other, so only its late acknowledgment shows a burst.
         let timely_us = timing.round_trip_us
             + ACKNOWLEDGMENT_INTERVAL_COUNT * interval_us
             + target_queue_us
             + TURN_DELAY_COUNT * timing.turn_delay_us;
-        if let Some((since_us, end)) = self.full_since.take_if(|_| quorum_end > counted_end)
-            && timing.now_us > since_us + timely_us
+        if self
+            .full_since_us
+            .take_if(|_| quorum_end > counted_end)
+            .is_some_and(|since_us| timing.now_us > since_us + timely_us)
         {
             self.window.pause_ramp(timing.now_us);
-            self.late_end = end;
-        }
-        if 2 * self.referenced.count_direct_bytes(counted_end, self.get_end()) >= self.window.get_size() {
-            let timely_start = self.late_end.max(counted_end).min(quorum_end);
-            self.window.allow_growth(self.referenced.count_direct_bytes(timely_start, quorum_end));
         }
         if self.get_end() - quorum_end >= self.window.get_size() {
-            self.full_since.get_or_insert((timing.now_us, self.get_end()));
+            self.full_since_us.get_or_insert(timing.now_us);
             self.window.mark_full();
             self.window.mark_exhausted();
         }
@@ -340,15 +337,11 @@ impl Sender {
         &mut self,
         forwarding: &Forwarding,
         quorum: usize,
-        timing: &Timing,
+        now_us: u64,
     ) -> Vec<DueReference> {
         self.referenced.backdate_batches(|id| forwarding.find_start_us(id));
         let others = self.cursors.iter().enumerate().filter(|(voter, _)| *voter != self.own_index);
-        self.referenced.take_due(
-            others.map(|(_, cursor)| cursor.received_end),
-            quorum - 1,
-            (timing.now_us, timing.timeout_us),
-        )
+        self.referenced.take_due(others.map(|(_, cursor)| cursor.received_end), quorum - 1, now_us)
     }
 
     pub fn build_data(
