@@ -82,6 +82,7 @@ Each file records one design decision: the problem, every option with its number
 - [Waiting transfers in the gateway and the clients](queue-at-the-gateway.md)
 - [What stops a payment](payment-identity.md)
 - [Delivered messages](delivered-messages.md)
+- [Reading one bank's entries without the others, which is reverted](entry-chains.md)
 - [Returns](payment-returns.md)
 - [Proofs of a balance](balance-proofs.md)
 

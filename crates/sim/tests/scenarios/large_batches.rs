@@ -44,6 +44,17 @@ fn large_batches_commit_beside_small_ones_on_10_mbit_s() -> TestResult {
     check_large_batches(LoadOptions { batches_per_s: 20, duration_s: 18, ..options }, 500)
 }
 
+/// Any change to the replica alters each run, so the issue counts as fixed once all seeds pass. See journal/entry-chains.md.
+#[test]
+#[should_panic(expected = "assertion `left == right` failed: second submitted")]
+fn known_issue_a_large_batch_that_spreads_within_a_second_stops_slower_voters() {
+    let options = LoadOptions { voter_count: 10, link_mbit_s: Some(10), ..LoadOptions::default() };
+    for seed in (10..=300).step_by(10) {
+        check_large_batches(LoadOptions { batches_per_s: 20, duration_s: 18, seed, ..options.clone() }, 500)
+            .unwrap();
+    }
+}
+
 #[test]
 fn a_large_batch_through_two_nodes_gets_neither_throttled() -> TestResult {
     let config = ClusterConfig { capacity: Capacity::new(Some(100)), ..ClusterConfig::new(4, 1) };
