@@ -28,3 +28,17 @@ The host was noisy during two of the new commit's runs.
 **The p99 at peak is worse in every pair, and so is the longest wait under a CSV overload.** The former was [the first pings](bugs/first-pings-slow-the-first-second.md), and the latter [is now half of 0.5.0's](gateway-endurance.md#large-files). A profile showed the same processor time in the journal's thread for both versions.
 
 Both are fixed since: the [first pings](bugs/first-pings-slow-the-first-second.md), and the [scan's syncs](gateway-endurance.md).
+
+## Commit 090d33a5 against 2109b320, three runs
+
+It has the rules against floods of handoffs and padding leaders, the block budgets on slow links, and the stricter allowance after an outage. All runs are `meridel-lab bench` on emulated sites.
+
+| Figure | 2109b320 | New |
+|---|---|---|
+| Peak on five sites, p99 in ms | 93; 107; 110 | 107; 99; 100 |
+| The same on 10 Mbit/s, batches/s | 1,059; 1,052; 1,045 | 1,060; 1,085; 1,099 |
+| 90,000 single payments a second on 7 voters with `--skew 1.5`, p99 in ms | 166; 163; 168 | 172; 166; 159 |
+| Two of four voters paused for 4 s at 75,000 a second: the longest wait in ms | 6,414; 5,362; 5,620 | 5,591; 5,497; 5,267 |
+| The refusals there | 76,656; 27,842; 22,582 | 27,703; 29,208; 27,335 |
+
+Both have far more refusals than the 10 to 2,478 that [the allowance](recovery-after-outages.md) first gave. That is not traced; the [refusals on streams](bugs/backlog-in-sockets.md) came in between.
