@@ -111,6 +111,8 @@ pub(super) struct Entries {
     /// By content hash and signing digest.
     entries: HashMultimap<Hash, Entry>,
     debtors: BTreeMap<BankId, Debtor>,
+    /// The sum of their `byte_counts`.
+    byte_count: usize,
     id_records: HashMap<BatchKey, IdRecord>,
     /// The entry that was placed last, by id key and link number.
     placed_links: HashMap<(BatchKey, u64), EntryId>,
@@ -158,6 +160,10 @@ impl Entries {
         });
         let old = visited.into_iter().filter(|(.., entry)| entry.inserted_us < time_us);
         old.map(|(_, content_hash, signing_digest, _)| EntryId { content_hash, signing_digest }).collect()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
     }
 
     pub fn get_debtors(&self) -> &BTreeMap<BankId, Debtor> {
@@ -245,8 +251,9 @@ impl Entries {
     /// The new entry is blocked, and has no `awaited_key`.
     pub fn insert_entry(&mut self, id: EntryId, batch: SignedBatch, clock_us: u64, now_us: u64) {
         let debtor = self.debtors.entry(batch.debtor).or_default();
-        debtor.byte_counts[SizeClass::from_batch(&batch) as usize] +=
-            batch.get_encoded_length() + OVERHEAD_BYTES;
+        let byte_count = batch.get_encoded_length() + OVERHEAD_BYTES;
+        debtor.byte_counts[SizeClass::from_batch(&batch) as usize] += byte_count;
+        self.byte_count += byte_count;
         let record = self.id_records.entry(batch.get_id_key()).or_default();
         record.entry_count += 1;
         record.orderable_count += 1;
@@ -304,7 +311,9 @@ impl Entries {
                 self.placed_links.extend(link_key.map(|link_key| (link_key, id)));
             }
         } else {
-            debtor.byte_counts[class] -= batch.get_encoded_length() + OVERHEAD_BYTES;
+            let byte_count = batch.get_encoded_length() + OVERHEAD_BYTES;
+            debtor.byte_counts[class] -= byte_count;
+            self.byte_count -= byte_count;
             record.entry_count -= 1;
             record.orderable_count -= usize::from(entry.awaited_key.is_none());
             if record.entry_count == 0 {

@@ -135,7 +135,7 @@ impl Outbox {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.entries.get_debtors().values().flat_map(|debtor| debtor.byte_counts).sum()
+        self.entries.get_byte_count()
     }
 
     pub fn has_backlog(&self, class: SizeClass) -> bool {

@@ -9,6 +9,9 @@ use crate::SizeClass;
 /// By class: what the own bank may have open, and what any other may.
 const MAX_OWN_BYTES: [usize; 2] = [16 << 20, 6 << 20];
 pub(super) const MAX_OTHER_BYTES: [usize; 2] = [1 << 20, 1 << 20];
+/// Above this many open bytes in all, another bank may have only one small batch open. An outage keeps the batches
+/// of thousands of members.
+pub(super) const MAX_TOTAL_BYTES: usize = 128 << 20;
 /// On a fast ledger the own bank's small batches may reach this many times `load_bytes`, which holds an outage of a
 /// few seconds, up to about what the API lets its clients have open.
 const OWN_LOAD_FACTOR: usize = 32;
@@ -117,8 +120,10 @@ impl Outbox {
         byte_count
             < if bank == self.own_bank {
                 own_bytes.max(loaded_bytes)
-            } else {
+            } else if self.get_byte_count() < MAX_TOTAL_BYTES {
                 MAX_OTHER_BYTES[class as usize]
+            } else {
+                usize::from(class == SizeClass::Small)
             }
             || (class == SizeClass::Small
                 && byte_count < own_bytes.min(self.load_bytes as usize)

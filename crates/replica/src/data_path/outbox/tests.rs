@@ -1,6 +1,10 @@
 use meridel_types::ErrorCode;
 
-use super::{overload::MAX_OTHER_BYTES, placement::MAX_HANDOFF_AGE_US, *};
+use super::{
+    overload::{MAX_OTHER_BYTES, MAX_TOTAL_BYTES},
+    placement::MAX_HANDOFF_AGE_US,
+    *,
+};
 use crate::data_path::component_tests::support::*;
 
 const TIMEOUT_US: u64 = 200_000;
@@ -238,6 +242,31 @@ fn waiting_successors_leave_room_for_their_predecessor_within_the_byte_limit() {
     let is_full = outbox.get_byte_count() >= MAX_OTHER_BYTES[SizeClass::Small as usize];
     let is_admitted = outbox.has_capacity(&build_batch(0, "head", 1), false);
     assert_eq!((is_full, is_admitted), (false, true));
+}
+
+#[test]
+fn batches_of_many_members_have_a_total_that_leaves_each_a_small_one() {
+    let mut outbox = Outbox::new(get_bank(1));
+    let sign_batch = |debtor_index: usize, transfer_count: usize| {
+        let mut batch = CONSORTIUM.build_batch(0, "b", &vec![(1, 1); transfer_count]);
+        batch.transfers.iter_mut().for_each(|transfer| transfer.reference = Some("x".repeat(140)));
+        batch.debtor = BankId::from_devnet_index(debtor_index);
+        batch.sign(&CONSORTIUM.secrets[0].payment_key)
+    };
+    let mut offer_batch = |batch: SignedBatch| {
+        let is_admitted = outbox.has_capacity(&batch, false);
+        if is_admitted {
+            outbox.insert_batch(EntryId::from_batch(&batch), batch, false, 0);
+        }
+        is_admitted
+    };
+    let admitted_count = (2..100).take_while(|index| offer_batch(sign_batch(*index, 10_000))).count();
+    // The own bank's large batch, and the first and the second small one of another.
+    let results =
+        [(1, 10_000), (200, 1), (200, 2)].map(|(index, count)| offer_batch(sign_batch(index, count)));
+    assert_eq!(results, [true, true, false]);
+    assert!((80..98).contains(&admitted_count), "{admitted_count} large batches are admitted");
+    assert!(outbox.get_byte_count() < MAX_TOTAL_BYTES + (4 << 20));
 }
 
 #[test]
