@@ -7,7 +7,7 @@
 **Options.** A delay that grows with the size lets a withholding node hold up a large batch on fast links too. One upload at a time lets a node that reads slowly hold up the hedges.
 
 **Fix.** Both clients treat a request of 64 KiB or more like a [large response](../large-downloads.md): they measure it, ask another node only every 8 delays while it progresses, and end the copy that is behind.
-`TCP_NOTSENT_LOWAT` keeps the socket from hiding the progress. An upload counts as long again after its last byte, up to 4 s, since the link still carries it. A connection is not dead while it takes an upload.
+`TCP_NOTSENT_LOWAT` keeps the socket from hiding the progress. An upload counts as long again after its last byte, up to 4 s, since the link still carries it. A connection is not dead while it takes an upload, and an upload goes on after a timeout.
 
 On 2 Mbit/s, a file of 10,000 rows settles in 18 s from the command line and in 29 s from Python, with its receipt. Each sends about two copies: the second starts while the receipt arrives.
 

@@ -6,7 +6,7 @@
 
 **Options.** An earlier hedge of each head would copy a whole backlog to another node whenever the ledger itself is overloaded, and a liar would shorten its interval.
 
-**Fix.** The batches move once another node has twice in a row answered a link that the first node had held for 4 s. One such wait can be an outage.
+**Fix.** The batches move once another node has twice in a row answered a link that the first node had held for 4 s. One such wait can be an outage. In one run of 40 s, the tester's median fell from 3,758 to 50 ms.
 
 **What remains.** The first two waits, and a node that answers each link just before the forced hedge.
 

@@ -241,6 +241,7 @@ impl Connection {
         let mut state = self.lock_state();
         if let Some((id, _)) = state.find_frame(call_id, Instant::now()) {
             state.waiters.remove(&id);
+            state.uploads.abandon_upload(id);
             state.push_frame(&ClientFrame::Cancel { id });
             self.has_unsent.notify_one();
         }
@@ -311,7 +312,7 @@ impl Connection {
     }
 
     /// Sends everything that was queued during the previous write in one write. Only closing the connection stops
-    /// a large request that no call awaits.
+    /// a large request that another copy has superseded.
     async fn write_frames(
         &self,
         mut writer: impl AsyncWrite + Unpin,
@@ -334,7 +335,7 @@ impl Connection {
                 };
                 let mut state = self.lock_state();
                 state.uploads.record_written_bytes(written_count);
-                if state.waiters.is_empty() && state.uploads.is_far_from_end() {
+                if state.waiters.is_empty() && state.uploads.should_close() {
                     return Err(io::Error::other("closed to end a large request that no call awaits"));
                 }
             }

@@ -12,6 +12,8 @@ struct Upload {
     /// The offset in the stream at which the request ends.
     end: usize,
     progress: FrameProgress,
+    /// Another copy has superseded it. After a mere timeout it goes on, since a repetition would be no faster.
+    is_abandoned: bool,
 }
 
 /// The bytes of earlier requests count as the remainder of a later one.
@@ -29,7 +31,7 @@ impl Uploads {
         if byte_count >= MIN_DOWNLOAD_BYTES {
             let end = self.taken_count + unsent_count;
             let progress = FrameProgress::new(Direction::Upload, Instant::now(), end - self.written_count);
-            self.uploads.push(Upload { request_id, end, progress });
+            self.uploads.push(Upload { request_id, end, progress, is_abandoned: false });
         }
     }
 
@@ -59,8 +61,14 @@ impl Uploads {
         Some((upload.request_id, upload.progress))
     }
 
-    pub fn is_far_from_end(&self) -> bool {
+    pub fn abandon_upload(&mut self, request_id: u64) {
+        self.uploads.iter_mut().for_each(|upload| upload.is_abandoned |= upload.request_id == request_id);
+    }
+
+    /// Whether all uploads are abandoned, and a new connection is cheaper than completing them.
+    pub fn should_close(&self) -> bool {
         self.uploads.last().is_some_and(|upload| upload.progress.is_far_from_end())
+            && self.uploads.iter().all(|upload| upload.is_abandoned)
     }
 
     /// Returns the written bytes of the stream, while an upload is unfinished.

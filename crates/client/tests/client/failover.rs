@@ -336,3 +336,13 @@ async fn node_that_reads_a_large_batch_slowly_does_not_hold_the_call() {
         assert!(!cluster.list_asked_nodes().contains(&0), "the call has waited for the whole upload");
     }
 }
+
+#[tokio::test]
+async fn large_batch_that_outlasts_the_timeout_still_reaches_its_node() {
+    let mut cluster = MockCluster::start(4).await;
+    cluster.endpoints.truncate(1);
+    insert_uplink(cluster.endpoints.iter_mut().map(|node| &mut node.stream), 500_000);
+    let client = cluster.build_client().with_timeout(Duration::from_millis(1500));
+    client.submit_batch(&sign_large_batch(&cluster)).await.unwrap_err();
+    wait_until(|| cluster.list_asked_nodes() == [0]).await;
+}
