@@ -269,9 +269,10 @@ fn connections_without_a_token_end_no_request_that_has_one() {
     let address: SocketAddr = caller.url.strip_prefix("https://").unwrap().parse().unwrap();
     assert_eq!(caller.post_json("wait_ms=0", &build_json("waiting", &[(1, 5)])).status, 202);
     thread::scope(|scope| {
-        let request =
-            scope.spawn(|| caller.post_json("wait_ms=300000", &build_json("waiting", &[(1, 5)])).status);
-        wait_until(|| gateway.read_log().matches("received a payment").count() == 2);
+        // With more connections than any other address, this client would give way first.
+        let post_payment = || caller.post_json("wait_ms=300000", &build_json("waiting", &[(1, 5)])).status;
+        let requests = [(); 3].map(|()| scope.spawn(post_payment));
+        wait_until(|| gateway.read_log().matches("received a payment").count() == 4);
         let connect_from = |host| {
             let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
             socket.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into()).unwrap();
@@ -279,7 +280,7 @@ fn connections_without_a_token_end_no_request_that_has_one() {
         };
         let _silent = Vec::from_iter((2..200).map(connect_from));
         cluster.start_nodes();
-        assert_eq!(request.join().unwrap(), 200);
+        assert_eq!(requests.map(|request| request.join().unwrap()), [200; 3]);
     });
 }
 
