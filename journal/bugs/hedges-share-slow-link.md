@@ -11,7 +11,7 @@
 
 On 2 Mbit/s, a file of 10,000 rows settles in 18 s from the command line and in 29 s from Python, with its receipt. Each sends about two copies: the second starts while the receipt arrives.
 
-**Cost.** If a node stops while it has more of a large batch to read than the sockets hold, the call asks the next one after up to 2 s instead of 0.2 s. A busy connection cannot be closed, so its copy goes on.
+**Cost.** If a node stops while it has more of a large batch to read than the sockets hold, the call asks the next one after up to 2 s instead of 0.2 s. A busy connection cannot be closed, so its copy goes on: a gateway took 64 and 77 s for that file, and sent 7 and 11 MB. That the busy connections cause this is by reading.
 
 **Tests.** `large_batch_crosses_a_slow_link_about_once` and Python's `test_a_large_request_crosses_a_slow_link_about_once` do not pass without the fix: Python sent six copies, and the Rust call had not ended after 130 s. `frame-progress.json` has the cases of both clients.
 They replace an expected-to-fail test that allowed only two stalled uploads, which f nodes that stop reading must be able to exceed.

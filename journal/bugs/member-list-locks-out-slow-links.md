@@ -8,6 +8,7 @@
 | `meridel members` | none in 240 s | with that payment |
 | `meridel freeze` | needs the same list | 3.1 s |
 | Python's `get_members` | none in 240 s | 101 s |
+| A new Python process's balance, with its state directory | 11.5 s | 1.3 s |
 
 These are single runs on a busy machine.
 

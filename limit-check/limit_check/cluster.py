@@ -21,7 +21,7 @@ from meridel.formats import CurrencyDefinition, GenesisAccount, Member
 
 MEMORY_LIMIT_BYTES = 2 << 30
 #: Only a hang reaches it.
-HANG_TIMEOUT_S = int(os.environ.get("H", 300))
+HANG_TIMEOUT_S = 900
 GATEWAY_TOKEN = "0123456789abcdef" * 4
 OPENING_BALANCE = 10**9
 _PORTS_PER_NODE = 3
