@@ -8,6 +8,8 @@ After two doublings every view doubled it, so most faulty leaders had 16 times t
 
 **Fix.** The third doubling needs more than f expired views, whatever their cause. f faulty leaders thus have at most four times the timeout.
 
+The case with 65 real voters then had no entry for 20.9 s, in one run on a busy machine. The case with 151 was not repeated.
+
 **Cost.** With f of 8 or more, a network that needs over four times the timeout gets it after f + 2 views instead of nine. The timeout itself already follows the median round trip and its queues.
 
 | Option | Outage with 64 simulated voters and f = 21 (10.7 s without omissions) |
@@ -19,6 +21,6 @@ After two doublings every view doubled it, so most faulty leaders had 16 times t
 By reading, timing the view change from the voter's own timeout does not help: the liars can send their complaints to the omitted voters alone.
 Never counting a view change as slow would make a saturated cluster of 151 voters wait 19 views for its first doubling, [as in a livelock](../scale.md).
 
-**Remaining.** The omissions still bring the factor of 4 after about eight views, and each of the f leaders costs a view.
+**Remaining.** The omissions still bring the factor of 4 after about eight views, and each of the f leaders costs a view. `known_issue_f_faulty_leaders_in_a_row_stop_a_large_ledger_for_many_seconds` has 10 s with 49 simulated voters, and a bound of 20 s.
 
 **Test.** `slow_view_changes_raise_the_backoff_beyond_4_only_after_more_than_f_views` has the factor 16 after ten views without the fix.
