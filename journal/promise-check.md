@@ -62,5 +62,5 @@ Seed 280001 with power losses had two violations, and both were the check's own.
 
 | Rule | What happened | Why the answer was right | Now |
 |---|---|---|---|
-| `scenario_result` | A `DELETE` had cancelled other content under a numeric id. The load then paid its message as a library's batch under another spelling, with the other `atomic`, and the message got DU01. | Another `atomic` is other content. `librarys_payment_beside_a_cancelled_spelling_answers_only_for_its_own_content` shows on real processes that each spelling gets the receipt with equal content, and DU01 otherwise. | DU01 may stand beside a library's batch with another `atomic`, or another `date` than a CSV file's. Seed 920117 added one that a library sends after the answer. Five planted violations cover equal content, an earlier batch, a journal's batch and another code. |
+| `scenario_result` | A `DELETE` had cancelled other content under a numeric id. The load then paid its message as a library's batch under another spelling, with the other `atomic`, and the message got DU01. | Another `atomic` is other content. `librarys_payment_beside_a_cancelled_spelling_answers_only_for_its_own_content` shows on real processes that each spelling gets the receipt with equal content, and DU01 otherwise. | DU01 may stand beside a library's batch with another `atomic`, or another `date` than a CSV file's. Seed 920117 added one that a library sends after the request, if the id also has other transfers. Six planted violations cover the rest. Seed 280001 then passed. |
 | `gateway_loss` | A message that was built as the clocks moved 95 days got DT04 at the old time, and 404 after 103 days. | The retention counts from the result, and the check counted from the message's date. | It counts from the day before a step for a message that is built within 3 s of it. |

@@ -54,10 +54,11 @@ freezes = [body for index in range(9) for body in (freeze, build_motion("unfreez
 # Each example is (rule, function of one value, correct value, planted value).
 
 
-def build_refused_message(fields, reason="duplicate_message", ledger_size=1):
+def build_refused_message(fields, reason="duplicate_message", ledger_size=1, other_id="2"):
     """Returns the refusal, at `ledger_size`, of a message whose transfer settles in a batch with `fields`."""
     return build_scenario(
         build_batch("1", "settled", **fields),
+        sent_bodies=[build_batch("1", "settled"), build_batch(other_id, "settled", reference="S2")],
         request=build_report("rejected", reason=reason),
         answers=build_read(ledger_size),
     )
@@ -436,7 +437,13 @@ EXAMPLES = [
         0,
     ),
     ("scenario_result", build_refused_message, {"atomic": True}, {}),
-    ("scenario_result", lambda size: build_refused_message({}, ledger_size=size), 0, 1),
+    ("scenario_result", lambda size: build_refused_message({}, ledger_size=size, other_id="01"), 0, 1),
+    (
+        "scenario_result",
+        lambda other_id: build_refused_message({}, ledger_size=0, other_id=other_id),
+        "01",
+        "2",
+    ),
     ("scenario_result", build_refused_message, {"date": format_day(DAY - 1)}, {"date": DATE}),
     (
         "scenario_result",

@@ -25,14 +25,20 @@ def find_scenario_messages(record: Record, batch: JsonObject) -> list[JsonObject
 def allows_conflict(record: Record, event: TransferEvent, message: JsonObject, proven_size: int) -> bool:
     """Whether `message` can get DU01 at `proven_size` although `event` settles its transfer.
 
-    A library must have sent that transfer later, or in a batch that differs from `message` by its `atomic`
-    or by the `date` of a CSV file. The load sends no message with `atomic`.
+    A library must have sent that transfer in a batch that differs from `message` by its `atomic` or by the
+    `date` of a CSV file, or later, beside other transfers under that id. No message has `atomic`.
     """
     batch = record.history[event.batch_position]["body"]["batch"]["batch"]["batch"]
     has_other_date = not message["body"].startswith(b"<") and batch["date"] != format_day(
         message["created_ms"] // DAY_MS
     )
-    is_other_batch = batch["atomic"] or has_other_date or event.batch_position >= proven_size
+    has_other_content = event.batch_position >= proven_size and any(
+        (other["bank"], normalize_batch_id(other["batch_id"]))
+        == (message["bank"], normalize_batch_id(message["batch_id"]))
+        and other["transfers"] != message["transfers"]
+        for other in itertools.chain.from_iterable(record.scenario_messages.values())
+    )
+    is_other_batch = batch["atomic"] or has_other_date or has_other_content
     return not batch.get("history_check") and is_other_batch
 
 

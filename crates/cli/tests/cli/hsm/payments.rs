@@ -45,6 +45,7 @@ fn payment_key_signs_a_withdrawal_past_half_of_the_allowance() {
     workspace.write_file("fault", "removed");
     consortium.wait_for_log("gateway.log", "the HSM is unavailable");
     assert_eq!(gateway.post_payment("stuck", 0), "pending");
+    // This only records the request, unless midnight has just renewed the allowance.
     gateway.withdraw_payment("stuck");
     workspace.write_file("fault", "");
     wait_until(|| gateway.withdraw_payment("stuck"));

@@ -246,6 +246,7 @@ impl Model<'_> {
         // The retry of a cancelled batch is answered as `withdrawn` too, and adds no record.
         let repeats_old_cancellation = |other: &OrderedBatch| {
             other.content.key == stop.candidates[0].key
+                && other.batch_id != batch.batch_id
                 && other.cancellation_position.is_some_and(|position| position < self.upgrade_position)
         };
         if matches!(stop.kind, StopKind::Refusal) && self.history.batches.iter().any(repeats_old_cancellation)
