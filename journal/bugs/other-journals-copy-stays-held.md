@@ -14,4 +14,4 @@ An index of the pending payments by digest would cost every payment a record.
 ## A copy in front of the original
 
 A second model tester sent the copy and then the original to the other journal, and the copy was paid. A journal that held the withdrawn message ignored the entry's digests, and took the earlier message for the original.
-It now does so only if it has requested that withdrawal itself. The test is `another_journal_ends_a_copy_that_it_holds_before_the_withdrawn_original`.
+It now does so only if it has requested that withdrawal itself. The test is `another_journal_ends_a_copy_that_it_holds_before_the_withdrawn_original`, seen to fail without the fix.

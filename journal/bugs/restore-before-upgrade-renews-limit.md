@@ -5,7 +5,8 @@
 **Cause.** That release scans the batches of a replaced journal without their totals, and its mark of a restore ends with the first refusal. So the conversion could not tell that any usage was missing.
 
 **Fix.** Every converted journal has a usage gap for the day of its last scan. The journal of 0.5.0 does store the position of its last foreign debit, or of its own creation. If that is on this day, the first charge is provisional,
-and the gateway reads the day's entries up to that position again. A batch counts if the journal has no claim for it, or only that of a later, free retry, as the restore procedure causes.
+and the gateway reads the day's entries up to that position again. A batch counts if the journal has no claim for it. The restore procedure causes free retries that claim such batches, and each counts for its own token.
+At first it counted for every token. Only an estimate of time tells it from an unlimited token's own payment, and a model tester had limited tokens refused when the voters' clocks differed by 2 s.
 
 | Option | Why not |
 |---|---|

@@ -16,4 +16,4 @@
 
 **What remains.** The key's holder can still stop unsent payments, which is its purpose.
 
-**Tests.** `a_withdrawal_key_leaves_half_of_the_allowance_from_version_5` and, for the reference, `a_delegated_key_has_half_of_the_allowance_from_version_5` show both versions of the rules. `payment_key_signs_a_withdrawal_past_half_of_the_allowance` covers the gateway.
+**Tests.** `a_withdrawal_key_leaves_half_of_the_allowance_from_version_5` and, for the reference, `a_delegated_key_has_half_of_the_allowance_from_version_5` show both versions of the rules. `payment_key_signs_a_withdrawal_past_half_of_the_allowance` covers the gateway, and was seen not to end without its second signature.

@@ -17,6 +17,9 @@ That leaves its time and its order among the journal's messages.
 The first version (89b031a7) used that stand-in for every release, and suspended every equal payment that was over 8 days old if no correction had the id. A second model tester showed three corrections that it stopped:
 after a restore, after an unrelated late refusal, and after a reuse of the id on day 100. The first two are now paid, and the third is suspended.
 
+That tester found two more regressions of it. A report under another spelling than its withdrawal was not converted at all. And the estimated ending of a copy made its withdrawn original count as ended, so that a second copy was paid.
+Every report is now converted, and before the others. So if a correction has taken an original's id and repeats its payment, the later withdrawal of a stale copy ends it, since nothing shows which of the two was the original.
+
 **Cost.** If the copy was withdrawn and its id used again, its original is DS02, and must be sent under a new id. With such a withdrawal, the conversion reads every pending payment once.
 
 **What remains.** The hash identifies stated UETRs only if the copy has exactly the withdrawn transfers, or the withdrawn message has one that the copy repeats exactly. That tester paid copies with reordered rows, a further row, another reference and no UETR, as 0.5.0 would have.

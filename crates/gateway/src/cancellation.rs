@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use meridel_client::Client;
 use meridel_types::{
-    Batch, Cancellation, CancellationKey, CancelledBatch, Date, Hash, MAX_CANCELLATION_DAYS, Receipt,
-    Withdrawal, encode, format_withdrawal_id,
+    Batch, Cancellation, CancelledBatch, Date, Hash, MAX_CANCELLATION_DAYS, Receipt, Withdrawal, encode,
+    format_withdrawal_id,
 };
 
 use crate::{
@@ -41,15 +41,10 @@ impl RecordSender for Client {
     }
 }
 
-/// Names the copies that a library may sign of a withdrawn payment with `key` and `date`. It covers every earlier
-/// date: the file or a retry may have stated any date of the hold, and no journal is sure to have seen them all.
-pub(crate) fn build_cancelled_copies(key: CancellationKey, date: Date) -> CancelledBatch {
-    CancelledBatch { first_date: Date(0), ..CancelledBatch::from_key(key, date) }
-}
-
 impl Payment {
+    /// Names the copies that a library may sign.
     pub(crate) fn to_cancelled_copies(&self) -> CancelledBatch {
-        build_cancelled_copies(CancellationKey::from_batch(&self.batch), self.batch.date)
+        CancelledBatch::from_withdrawal(&self.batch).with_earlier_dates()
     }
 }
 

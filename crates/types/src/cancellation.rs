@@ -105,6 +105,12 @@ impl CancelledBatch {
         Self { key, first_date, last_date: Date(date.0.saturating_add(OVERLAP_DAYS)) }
     }
 
+    /// Also covers every earlier date. A file or its retry may have stated any date of a hold, and a reset of
+    /// ledger time can reopen the window of any other.
+    pub fn with_earlier_dates(self) -> Self {
+        Self { first_date: Date(0), ..self }
+    }
+
     /// Covers no later date, since a sender keeps the id when it corrects the date of a late batch.
     pub fn from_late_refusal(batch: &Batch) -> Self {
         Self { last_date: batch.date, ..Self::from_withdrawal(batch) }
@@ -123,7 +129,13 @@ impl Cancellation {
     /// Names the copies of `batch`, whose transfers wait, and those of a leg also without its terms.
     pub fn from_waiting_batch(batch: &Batch) -> Self {
         let outright = batch.trade.as_ref().map(|_| Batch { trade: None, ..batch.clone() });
-        Self { batches: outright.iter().chain([batch]).map(CancelledBatch::from_withdrawal).collect() }
+        Self {
+            batches: outright
+                .iter()
+                .chain([batch])
+                .map(|form| CancelledBatch::from_withdrawal(form).with_earlier_dates())
+                .collect(),
+        }
     }
 
     /// Checks the limits. `date` is that of the batch that holds the cancellation.

@@ -36,5 +36,6 @@ def compute_cancellation_key(batch: Batch) -> bytes:
 def build_cancellation(batch: Batch) -> Cancellation:
     """Names the copies of `batch`, whose transfers wait, and those of a leg also without its terms."""
     forms = (replace(batch, trade=None), batch) if batch.trade else (batch,)
-    dates = batch.date - _OVERLAP, batch.date + _OVERLAP
+    # A reset of ledger time can reopen the window of any earlier date.
+    dates = datetime.date(1970, 1, 1), batch.date + _OVERLAP
     return Cancellation(tuple(CancelledBatch(compute_cancellation_key(form), *dates) for form in forms))

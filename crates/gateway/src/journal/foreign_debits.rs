@@ -14,7 +14,7 @@ use super::{
     payments::find_payment,
     records::Records,
     retention::{PRUNED_PER_OPERATION, RETENTION_MS, schedule_deletion},
-    token_usage::{add_foreign_totals, add_foreign_usage, find_foreign_usage_start},
+    token_usage::{add_foreign_totals, add_foreign_usage, add_token_totals, find_foreign_usage_start},
 };
 use crate::{
     identity::compute_signed_hash,
@@ -80,17 +80,19 @@ pub(super) fn list_debits(entries: &[(u64, Entry)]) -> Vec<Debit> {
 }
 
 /// Adds the totals of `debit`, which an earlier release has indexed, if another journal has signed it. A retry that
-/// followed its entry has claimed it without a charge.
+/// followed its entry has claimed it without a charge. Only an estimate shows that order, so it counts for that token alone.
 pub(super) fn add_lost_usage(records: Records, debit: &Debit) -> Result<()> {
     let Debit { time_ms, batch_id, signed_hash, totals: Some(totals), .. } = debit else { return Ok(()) };
-    let is_free_retry = |origin: &Origin| origin.accepted_at_ms > *time_ms && !origin.is_charged;
-    if !has_claim(records, batch_id, *signed_hash)?
-        || find_payment(records, batch_id)?
-            .is_some_and(|stored| stored.payment.origin.as_ref().is_some_and(is_free_retry))
-    {
-        add_foreign_totals(records, Date::from_unix_ms(*time_ms), totals.clone())?;
+    let day = Date::from_unix_ms(*time_ms);
+    if !has_claim(records, batch_id, *signed_hash)? {
+        return add_foreign_totals(records, day, totals.clone());
     }
-    Ok(())
+    match find_payment(records, batch_id)?.and_then(|stored| stored.payment.origin.clone()) {
+        Some(Origin { token, accepted_at_ms, is_charged: false, .. }) if accepted_at_ms > *time_ms => {
+            add_token_totals(records, token.as_bytes(), day, totals.clone())
+        }
+        _ => Ok(()),
+    }
 }
 
 fn log_debit(position: u64, batch_id: &str) {

@@ -5,6 +5,8 @@
 //! Version 5 applied a withdrawal neither to the copies of its payment, nor to a leg without its terms,
 //! and did not count the batches of a replaced journal against a token.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use meridel_iso20022::{Reason, SettlementWindow};
@@ -54,23 +56,17 @@ enum OldResult {
 /// Runs after [`migrate_version_4`], in its transaction.
 pub(super) fn migrate_version_5(records: Records, stored_version: u32) -> Result<()> {
     advance_ending_sequence(records)?;
-    let (mut reported, mut unreported) = (Vec::new(), Vec::new());
+    let (mut reported, mut unreported) = (BTreeSet::new(), Vec::new());
     for batch_id in list_all_withdrawn_ids(records)? {
         let mut withdrawn = list_payments(records, &batch_id)?;
         withdrawn.retain(StoredPayment::is_withdrawn);
         unreported.extend(mark_unreported_withdrawals(records, &batch_id, &withdrawn)?);
-        for stored in withdrawn.iter().filter(|stored| stored.payment.batch.batch_id == batch_id) {
-            reported.push((read_result_time_ms(records, &batch_id)?, stored.sequence, batch_id.clone()));
+        for StoredPayment { sequence, payment, .. } in withdrawn {
+            let batch_id = payment.batch.batch_id.clone();
+            reported.insert((read_result_time_ms(records, &batch_id)?, sequence, batch_id));
         }
     }
     // The withdrawal of a copy ends nothing more, which only the earlier ending of its original shows.
-    reported.sort_unstable();
-    stop_copies(
-        records,
-        &unreported,
-        reported.iter().map(|(.., batch_id)| batch_id.clone()),
-        stored_version >= 5,
-    )?;
     for (time_ms, sequence, batch_id) in reported {
         let payment = read_payment(records, &batch_id)?.payment;
         // The position is unknown, and no later check precedes it.
@@ -83,6 +79,8 @@ pub(super) fn migrate_version_5(records: Records, stored_version: u32) -> Result
         )?;
         record_own_withdrawal(records, &payment)?;
     }
+    // These come last, since one may be of a copy, and must not make its withdrawn original count as ended already.
+    stop_copies(records, &unreported, stored_version >= 5)?;
     mark_unscanned_usage(records)
 }
 
@@ -325,29 +323,46 @@ mod tests {
 
     #[test]
     fn withdrawal_of_a_copy_under_version_5_ends_no_correction_whatever_the_ids() {
-        // With its own id, the correction replaces the report of the original.
-        for ids in [["a", "b", "c"], ["b", "a", "c"], ["b", "a", "b"]] {
+        // In the third case, another journal has withdrawn the original under another spelling. In the last, the
+        // first message is a copy that a payment with its id has replaced, and the third is a copy of the second.
+        for (ids, is_ended) in [
+            (["a", "b", "c"], false),
+            (["b", "a", "c"], false),
+            (["7", "a", "c"], false),
+            (["replaced", "a", "c"], true),
+        ] {
             run_with_records(|records| {
                 let [original, copy, correction] =
                     [(0, 10), (1, 20), (2, 9000)].map(|(index, time_ms)| build_leg(ids[index], time_ms));
                 let refusal = serde_json::to_vec(&Refusal::from_withdrawal()).unwrap();
+                let mut replacement = None;
                 for (payment, time_ms) in [(&original, 5000u64), (&copy, 15_000)] {
                     let sequence =
                         insert_payment(records, payment, &payment.compute_identity(), None).unwrap();
-                    record_unpublished_withdrawal(records, payment).unwrap();
+                    let mut spelling = payment.clone();
+                    spelling.batch.batch_id = spelling.batch.batch_id.replace('7', "007");
+                    record_unpublished_withdrawal(records, &spelling).unwrap();
                     index_cancellation(records, sequence, payment, time_ms);
                     remove_pending(records, sequence).unwrap();
                     let batch_id = &payment.batch.batch_id;
-                    if *batch_id != correction.batch.batch_id {
+                    if batch_id == "replaced" {
+                        let mut other = build_leg(batch_id, 6000);
+                        other.batch.transfers[0].uetr = None;
+                        other.batch.transfers[0].amount += 1;
+                        replacement = Some(other);
+                    } else {
                         let key = Table::Results.build_id_key(batch_id, batch_id.as_bytes());
                         records.put_value(&key, &(time_ms, 1u8, &refusal)).unwrap();
                     }
+                }
+                if let Some(other) = replacement {
+                    insert_payment(records, &other, &other.compute_identity(), None).unwrap();
                 }
                 let identity = correction.compute_identity();
                 let sequence = insert_payment(records, &correction, &identity, None).unwrap();
                 migrate_version_5(records, 5).unwrap();
                 let repetition = find_ended_repetition(records, &correction, &identity, Some(sequence));
-                assert!(repetition.unwrap().is_none(), "{ids:?}");
+                assert_eq!(repetition.unwrap().is_some(), is_ended, "{ids:?}");
             });
         }
     }

@@ -67,12 +67,11 @@ impl WithdrawalIndex {
     }
 }
 
-/// Stops the copies of `messages`, each of which has its batch id, among the pending payments and `withdrawn_ids`.
+/// Stops the copies of `messages`, each of which has its batch id, among the pending payments.
 /// `has_cancellations` is false for a journal of 0.4.0 or before, whose entries name no message in the index.
 pub(super) fn stop_copies(
     records: Records,
     messages: &[(String, BatchContent)],
-    withdrawn_ids: impl Iterator<Item = String>,
     has_cancellations: bool,
 ) -> Result<()> {
     if messages.is_empty() {
@@ -81,10 +80,8 @@ pub(super) fn stop_copies(
     let (index, cancellation_times_ms) = (WithdrawalIndex::new(messages), map_cancellation_times(records)?);
     let old_withdrawals = if has_cancellations { Vec::new() } else { list_entry_times(records, "W/")? };
     let index_start_ms = find_scan_time_ms(records)?.unwrap_or(u64::MAX).saturating_sub(RETENTION_MS);
-    for copy_id in
-        list_pending(records)?.into_iter().map(|(_, pending)| pending.batch_id).chain(withdrawn_ids)
-    {
-        let StoredPayment { sequence, payment, result } = read_payment(records, &copy_id)?;
+    for (sequence, pending) in list_pending(records)? {
+        let payment = read_payment(records, &pending.batch_id)?.payment;
         let accepted_at_ms = payment.origin.as_ref().map_or(0, |origin| origin.accepted_at_ms);
         for (message_index, keys) in index.find_repeated_keys(&payment) {
             let (batch_id, content) = &messages[message_index];
@@ -110,8 +107,7 @@ pub(super) fn stop_copies(
                     end_sequence,
                     time_ms,
                 )?;
-            } else if result.is_none()
-                && accepted_at_ms <= time_ms.unwrap_or(index_start_ms)
+            } else if accepted_at_ms <= time_ms.unwrap_or(index_start_ms)
                 && correction.is_none_or(|(end_sequence, _)| sequence < end_sequence)
                 && payment.compute_content().earliest_ms == content.earliest_ms
             {

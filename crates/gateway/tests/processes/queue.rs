@@ -568,6 +568,19 @@ fn library_follows_and_cancels_its_waiting_transfers() {
 }
 
 #[apply(register_test!)]
+fn cancellation_under_a_wrong_time_stops_a_copy_with_the_true_date() {
+    let mut cluster = start_unfunded();
+    cluster.advance_clock(30 * DAY_S);
+    let copy = Batch { expires_at_ms: u64::MAX, ..cluster.build_batch("7", &[(0, 10)]) };
+    let (date, queue) = (get_later_date(30), Some(Priority::Normal));
+    cluster.submit_batch(Batch { batch_id: "007".into(), date, queue, ..copy.clone() });
+    assert_eq!(cluster.start_gateway(0).confirm_withdrawal("007"), 200);
+    cluster.advance_clock(-30 * DAY_S);
+    cluster.reset_time(&cluster.start_gateway(0));
+    assert_eq!(cluster.find_refusal_code(copy), Some(meridel_types::ErrorCode::Cancelled));
+}
+
+#[apply(register_test!)]
 fn cancellation_by_a_library_stops_another_spelling_but_no_correction() {
     let cluster = start_unfunded();
     let build_batch = |batch_id, amount| Batch {

@@ -70,7 +70,8 @@ fn daily_amount_outlasts_a_restore_under_0_5_0_and_an_upgrade_on_that_day() {
     let config = format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000");
     let pay = |gateway: &Caller, batch_id, amount| {
         wait_until(|| gateway.get_path("/healthz").status == 200);
-        gateway.post_json("wait_ms=300000", &build_json(batch_id, &[(0, amount)])).status
+        let post = || gateway.post_json("wait_ms=300000", &build_json(batch_id, &[(0, amount)])).status;
+        std::iter::repeat_with(post).find(|&status| status != 503).unwrap()
     };
     let submit_lost_batch = |cluster: &Cluster, batch_id, amount| {
         let history_check =

@@ -13,6 +13,7 @@ use crate::{
     failover::start_second_site,
     fixture::*,
     queue::*,
+    restored_journals::{back_up_journal, restore_journal},
 };
 
 fn queue_with_library(cluster: &Cluster, batch_id: &str, uetr_number: u64, cents: u64) -> Receipt {
@@ -112,6 +113,29 @@ fn cancelled_message_keeps_its_second_generated_id_in_every_journal() {
         cluster.delete_journal();
         gateway = cluster.start_gateway(0);
     }
+    assert_eq!(gateway.get_euro_balance(), 5000);
+}
+
+#[apply(register_test!)]
+fn waiting_message_keeps_its_second_generated_id_after_a_restore() {
+    let cluster = start_unfunded();
+    let (gateway, message) = (cluster.start_gateway(0), build_pacs_without_uetrs("NONREF", &[(1, 10)]));
+    back_up_journal(&gateway);
+    let held = add_elements(
+        &message.replace("B002ZZT0", "B003ZZT0"),
+        "<SttlmTmReq><FrTm>23:00:00Z</FrTm></SttlmTmReq>",
+    );
+    post_pending(&gateway, "atomic=false", &held);
+    let second_id = post_pending(&gateway, "queue=true", &message);
+    wait_until_queued(&gateway, &second_id);
+    restore_journal(&cluster, gateway);
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| gateway.get_path("/healthz").status == 200);
+    assert_eq!(post_pending(&gateway, "queue=true", &message), second_id);
+    wait_until_queued(&gateway, &second_id);
+    assert_eq!(gateway.confirm_withdrawal(&second_id), 200);
+    fund_bank(&cluster, 5000);
+    assert_eq!(gateway.post_xml("queue=true", &message).list_codes(), ["DS02"]);
     assert_eq!(gateway.get_euro_balance(), 5000);
 }
 
@@ -498,7 +522,8 @@ fn another_journal_ends_its_held_copy_before_that_is_due() {
         wait_until(|| second.get_path(&format!("/v1/payments/{batch_id}")).text.contains("IntrBkSttlmDt"));
     }
     assert_eq!(first.confirm_withdrawal("original"), 200);
-    post_pending(&second, "atomic=false", &build_pacs("pacs.009", "correction", &[(1, 10)]));
+    let correction = second.post_xml("wait_ms=0", &build_pacs("pacs.009", "correction", &[(1, 10)]));
+    assert!(matches!(correction.status, 200 | 202), "{correction:?}");
     for batch_id in ["copy", "correction"] {
         wait_until(|| second.get_path(&format!("/v1/payments/{batch_id}")).status != 202);
     }
@@ -579,7 +604,9 @@ fn librarys_payment_beside_a_cancelled_spelling_answers_only_for_its_own_content
     for batch_id in ["0042", "42.0", "42"] {
         let mut message = build_json(batch_id, &[(2, 100)]);
         message["atomic"] = true.into();
-        assert_eq!(gateway.post_json("", &message).to_error(), (409, "duplicate_message".into()));
+        let mut answers = std::iter::repeat_with(|| gateway.post_json("", &message));
+        let answer = answers.find(|answer| !matches!(answer.status, 202 | 503)).unwrap();
+        assert_eq!(answer.to_error(), (409, "duplicate_message".into()));
     }
 }
 

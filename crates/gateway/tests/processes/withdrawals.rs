@@ -154,7 +154,10 @@ fn new_journal_extends_a_cancellation_of_0_5_0_to_the_dates_of_the_hold() {
         withdrawal,
     ));
     let _gateway = cluster.start_gateway(0);
-    wait_until(|| cluster.get_ledger_size() == 2);
+    let has_cancellation = |position| {
+        runtime.block_on(client.get_committed_receipt(position)).unwrap().entry.find_cancellation().is_some()
+    };
+    wait_until(|| (1..cluster.get_ledger_size()).any(has_cancellation));
     assert_eq!(cluster.find_refusal_code(cluster.build_batch("42", &[(0, 100)])), Some(ErrorCode::Cancelled));
 }
 
