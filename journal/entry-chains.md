@@ -1,6 +1,6 @@
 # Reading one bank's entries without the others (built, and reverted)
 
-**This is not in force.** The commit "Download only the bank's own entries before paying" has all of it, with its tests and documents, and the next one reverts it because [two simulated tests fail](#why-it-is-reverted). The text describes that commit.
+**This is not in force.** Commit dcdec129 has all of it, with its tests and documents, and 0a41210d reverts it because [four simulated tests fail](#why-it-is-reverted). The text describes that commit.
 
 A gateway must know every entry of its bank before it signs, or it pays twice. It reads all banks' entries for that, so [another bank's files stop it](bugs/gateway-reads-all-banks-entries.md).
 
@@ -58,10 +58,16 @@ A voter still loses a running download when the owner restarts its lane after a 
 
 ## Why it is reverted
 
-| Test of `campaign.rs` | With the commit |
+On 96c81392, all 424 scenarios pass with the commit, and these tests of `campaign.rs` and `search.rs` fail.
+
+| Test | With the commit |
 |---|---|
 | `a_slow_leader_is_replaced_although_its_bursts_look_like_queues` | It commits 22% of what the links allow, and needs 25%. The cause was not traced, and may be the change of the send window. |
 | `known_issue_an_overloaded_ledger_on_slow_links_misses_its_limits` | Its three seeds pass, although the issue remains: seed 9100925 of a campaign of 1,500 committed 13%. |
+| `a_leader_that_throttles_a_few_banks_is_replaced_without_lanes` | The leader more than triples p99 with seed 3. Not traced. |
+| `known_issue_flooding_leaders_delay_one_bank_for_seconds` | One seed waits 2.6 s, past the test's bound of 2 s. Not traced. |
+
+The gateway's tests passed on 23604905, before the search by time and the changes of the lanes. The command line's tests and the mutants have not run to their end with it.
 
 On an earlier base, `the_excess_is_refused_and_the_rate_recovers_once_the_processors_are_fast_again` also failed, with a refusal after 2.3 s: a backlog ages by only 100 ms for each commit.
 Leaving the chain's hashes out of the simulated processor time would have kept the schedules, and was rejected as a loosening of the tests.
