@@ -370,6 +370,23 @@ mod tests {
         assert!(!ending.covers_copy(&acceptance, 0, &[]), "the correction is withdrawn");
     }
 
+    /// Release 0.5.0 has accepted the copy 500 ms before the entry, whose time is 90_000.
+    #[test]
+    #[should_panic(expected = "the copy is paid")]
+    fn known_issue_the_upgrade_pays_a_copy_from_the_second_before_its_withdrawal() {
+        let time_ms = 90_000 - CONVERSION_MARGIN_MS;
+        let ending = Ending {
+            position: 0,
+            time_ms,
+            earliest_ms: 0,
+            sequences: 1..2,
+            is_requested: false,
+            is_converted: true,
+        };
+        let acceptance = Acceptance { sequence: Some(1), ledger_size: None, time_ms: Some(89_500) };
+        assert!(ending.covers_copy(&acceptance, 0, &[]), "the copy is paid");
+    }
+
     /// The entry at position 5 has the time 90_000, and a reset at position 6 has corrected that to 20_000.
     #[test]
     fn ending_with_a_time_that_was_ahead_covers_only_earlier_copies() {
