@@ -21,3 +21,23 @@ Model testers of the fixes for 0.5.0 saw each of these once:
 Later work left these, without a test:
 
 - A held return once had no report (404) on its tenth day. 126 repeats were correct. By reading, a report is deleted only `retention_days` after its result, and a return that got 503 from its search of the history was never accepted.
+
+## Leads from the tests of 0.5.0
+
+These could have lost data or given a wrong answer.
+
+| Lead | Result |
+|---|---|
+| After a restore, a waiting message with its second generated id becomes a copy of itself | It keeps its id: `waiting_message_keeps_its_second_generated_id_after_a_restore`. |
+| An unchecked copy of a leg is paid outright | [Fixed](bugs/copy-paid-after-withdrawal.md) |
+| A fenced site gives a final 422 | [Fixed](bugs/fenced-gateway-refuses-file.md) |
+| `submit --deliver` delivers its own bytes | [Fixed](bugs/submit-delivers-its-own-file.md) |
+| A message without an id is not paid after `key_replaced` | [Fixed](bugs/key-replacement-ends-message-without-id.md) |
+| `failover propose --no-node` | [Fixed](bugs/failover-to-no-node.md) |
+| An interim statement's id has two contents after a reset | By reading, its id now covers whether it is a replacement. |
+| A node lies in a read of the queue | Rust refuses five kinds of lie (`false_queues_are_refused`), and Python five (`test_a_read_proves_the_whole_queue_in_its_order`). |
+| The new `index` writes a `members.bin` that old programs cannot read | It is a step of [the upgrade](../docs/upgrading.md). |
+| The reproduction of an altered amount in a journal of 0.1.0 failed to set itself up in 3 of 23 runs | 18 of 18 runs passed at 07ee3189, and none paid the damaged payment. The cause of those three is unknown. |
+| A gateway dies of SIGABRT while its log is blocked | [A cause is fixed](bugs/unwritable-log-kills-a-process.md). |
+| A gateway records a thief's withdrawals again after a new key | Not run. By reading it does, for each entry with a well-formed message and an incomplete cancellation. That can refill the filter, whose refusals are not final, and pays nothing. |
+| A gateway whose clock is just under 130 s behind signs again every 100 ms | Not run. By reading, each copy is stale and the payment stays pending. |

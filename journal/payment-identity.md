@@ -55,4 +55,5 @@ The journal revokes the signature with one entry, under any version, and then an
 
 ## What stays open
 
+- A copy that 0.5.0 accepted in the second before a withdrawal or cancellation. Its estimated time equals that of a prompt correction, which that release has promised to pay.
 - A leg that 0.5.0 withdrew, if no journal has its report any longer: its hash does not show that it had terms, and cannot be inverted. To a new journal, the leg without its terms equals a correction with other transfers under that id, which must be paid.

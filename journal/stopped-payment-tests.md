@@ -47,6 +47,22 @@ Seeds 0 to 1,999 pass on commit d85f20ee, at load averages of 90 to 230. They ha
 withdrawals, 3,446 cancelled and 24,288 settled transfers, 19,285 answers of `withdrawn`, and 20,117 unknown results. The next 800 or so seeds had the two rare finds above,
 so such a run leaves rare faults undetected.
 
+## Later runs
+
+The model lost its exception for a library's cancellation, and a withdrawal covers every earlier date in it. The load average was 60 to 140.
+
+| Program | Seeds | Result |
+|---|---|---|
+| 89b031a7 | 2,000 to 2,639 | All pass. |
+| 177e76d3, before one condition of `DELETE` in a halt | 0 to 1,999 | All pass, with 5,098 withdrawals, 3,475 cancelled and 24,379 settled transfers, and 20,107 unknown results. |
+| Wrong variants 70 to 74 of 17d55986, in one program that selects them by a variable | 0 to 31 | 18, 5, 11, 2 and 2 seeds fail, with each variant's violation. |
+| From 0.5.0 to 89b031a7 | 0 to 95 | 8 fail: 3 for a token's `transfer_amount`, and 5 for a stopped message. |
+| From 0.5.0 to 177e76d3, with a corrected model | 0 to 191 | Seed 126 fails. |
+| From 0.5.0 to 07ee3189 | 0 to 191 | All pass. |
+
+Of those 8, four were read. In one, 0.5.0 had let a limited token resume a payment, which settled after the upgrade. In three, a library's copy followed a cancellation by 0.5.0, which recorded nothing for another spelling. The model now blames neither on the new release.
+In seed 126, the two copies directly preceded a cancellation by 0.5.0, and the conversion's margin of 1 s pays such copies. The log has no times, so that cause is inferred. The old release's phase now waits 1.2 s before each withdrawal or cancellation, and an expected-to-fail test keeps the case.
+
 ## Wrong guesses of the model
 
 - A retry may state or omit a value date that equals the batch's date.
@@ -57,6 +73,6 @@ so such a run leaves rare faults undetected.
 ## What it leaves out
 
 - The parts of rule 4 that need thousands of records: the cancellation filter under a new key or many members, and a freeze after a reset. The ledger's tests have them.
-- A run from 0.5.0 does not pass yet. Besides the open find, it reports two limits of [the upgrade](../docs/upgrading.md): a copy that was accepted within 1 s of an old withdrawal, and an old leg in a new journal.
+- In a run from 0.5.0, three limits of [the upgrade](../docs/upgrading.md): a copy that was accepted within 1 s of an old withdrawal, an old leg in a new journal, and another spelling after an old cancellation.
 - Python, halts, and two requests of one bank at the same instant. Only delayed and pending payments overlap with later operations.
 - A copy in another journal after a withdrawal.
