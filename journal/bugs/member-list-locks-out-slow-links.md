@@ -19,6 +19,8 @@ These are single runs on a busy machine.
 Python updates its list from the closing entries as the Rust client does, shares one download that outlasts its calls, lets no payment wait for a list of over 2,000 members, and verifies the stored links instead of fetching them.
 `node-status --wait` no longer asks every node for a copy while reads work: that took 372 MB in 30 s, and now 24 MB.
 
+Another model tester found that this update took 1 s for each epoch beside one silent node, and missed every timeout from 30 epochs on. It now leaves a node that was slow, and gives way to a download after 2 s, or 2 ms for each member.
+
 **Cost.** A read of the members that finds a changed list takes one or two more short reads. On a large ledger, a wrong key gets the voters' refusal, and exit code 0 if the bank is already in that state.
 
 **Tests.** Two in the client's `member_updates.rs`, Python's `test_member_updates.py`, and the end of the limit check's short run, where no connection carries the list. `node-status` has only that measurement.

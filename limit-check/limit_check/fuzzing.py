@@ -34,7 +34,7 @@ _CHECKS: list[Any] = [
 _VARIANT_COUNT = 6
 _EXTREME_PROBABILITIES = [0.0, 0.03, 0.1, 0.4]
 #: Bounds the further requests for an operation or a parameter that has had no success.
-_MAX_EXTRA_REQUEST_COUNT = 200
+_MAX_EXTRA_REQUEST_COUNT = 3000
 #: The client leaves a request that may wait for longer.
 _MAX_WAIT_MS = 50
 _RETRY_TIMEOUT_S = 60
@@ -171,7 +171,10 @@ class _OperationFuzzer:
         for _ in range(_MAX_EXTRA_REQUEST_COUNT):
             if not self.report.unreached:
                 return
-            self._send_case(self._build_variant(0))
+            case = self._build_variant(0)
+            # Whether a long poll is answered depends on the machine's speed.
+            case.query.update({"wait_ms": "0"} if "wait_ms" in self._parameters else {})
+            self._send_case(case)
             yield
 
 

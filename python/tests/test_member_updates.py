@@ -14,6 +14,7 @@ from meridel import member_update, transport
 def directory(tmp_path, monkeypatch):
     for module in (member_update, meridel.client):
         monkeypatch.setattr(module, "MIN_LONG_LIST_COUNT", 0)
+    monkeypatch.setattr(meridel.client, "_MIN_REPLAY_SECONDS", 3600)
     with run_devnet(tmp_path / "devnet"):
         yield tmp_path / "devnet"
 
@@ -39,6 +40,8 @@ def test_no_change_of_a_member_needs_a_download(directory, tmp_path, monkeypatch
         run_command("keys", "rotate", "--bank", bank, "--role", role, *options)
         return public
 
+    # Otherwise the client would take the list that each command stores.
+    client._member_file = None
     port = client.genesis.members[4].addresses.peer.rpartition(":")[2]
     client.get_members()
     downloads.clear()
@@ -56,6 +59,7 @@ def test_no_change_of_a_member_needs_a_download(directory, tmp_path, monkeypatch
         assert member_update.compute_members_hash(proof.members) == proof.state.members_hash
         assert client.get_status().epoch > epoch
         assert not downloads, action
+    open_client(directory).get_status()
     paths = []
     intercept_requests(monkeypatch, "/v1/epoch-links", lambda: paths.append(None))
     assert open_client(directory).get_status().epoch == client.get_status().epoch
@@ -90,3 +94,17 @@ def test_no_call_waits_while_another_thread_uses_the_member_file(directory):
     client = open_client(directory, timeout=120)
     with concurrent.futures.ThreadPoolExecutor() as executor, client._member_lock:
         assert executor.submit(client.get_status).result(timeout=120).epoch == 0
+
+
+def test_an_update_that_takes_too_long_gives_way_to_a_download(directory, tmp_path, monkeypatch):
+    client, downloads = open_client(directory, timeout=120), []
+    client.get_members()
+    run_command("keys", "generate", "--bank", "NNNNDEFF", "--directory", tmp_path / "new", "--no-node")
+    pass_motion(directory, "register", tmp_path / "new" / "member.json")
+    # The command has stored the new list.
+    client._member_file = None
+    for name in ("_MIN_REPLAY_SECONDS", "_REPLAY_SECONDS_PER_MEMBER"):
+        monkeypatch.setattr(meridel.client, name, 0)
+    intercept_requests(monkeypatch, "include_members=true", lambda: downloads.append(None))
+    assert len(client.get_members()) == len(BANKS) + 1
+    assert downloads

@@ -342,7 +342,9 @@ async fn large_batch_that_outlasts_the_timeout_still_reaches_its_node() {
     let mut cluster = MockCluster::start(4).await;
     cluster.endpoints.truncate(1);
     insert_uplink(cluster.endpoints.iter_mut().map(|node| &mut node.stream), 500_000);
-    let client = cluster.build_client().with_timeout(Duration::from_millis(1500));
-    client.submit_batch(&sign_large_batch(&cluster)).await.unwrap_err();
+    let (client, batch) = (cluster.build_client(), sign_large_batch(&cluster));
+    client.get_status().await.unwrap();
+    cluster.lock_state().frames.clear();
+    client.with_timeout(Duration::from_millis(1500)).submit_batch(&batch).await.unwrap_err();
     wait_until(|| cluster.list_asked_nodes() == [0]).await;
 }
