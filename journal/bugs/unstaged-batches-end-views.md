@@ -20,6 +20,17 @@ That misses the simulator's limit of 5 s for an answer, so it is a known issue.
 
 An origin cannot decide it: a follower's wait omits the block's way to it. The trace also showed followers counting staged batches as bytes that the links had carried. One then led with a budget of 330 kB where 18 kB fit, and its blocks took up to 2.5 s. They now subtract them, as the leader did.
 
+**That did not help real nodes.** With 31 of them at one site on 10 Mbit/s, such a block ended its view before it had a certificate, so no leader set a limit. The simulator does not show that.
+So if a view fails within 10 s after the staging that follows a failure, that staging now lasts 10 s. One crash, or a run of dead leaders, does not cause this.
+
+| 25 s on a busy machine | View changes | p50, ms |
+|---|---|---|
+| 2109b320 | 16, 18 | 1,049, 976 |
+| The leader's limit | 16, 21 | 1,226, 1,347 |
+| Both rules, in later runs | 2, 7, 7 | 537, 648, 603 |
+
+Such a load thus still ends a few views in each 10 s. Two faulty leaders can have batches over 8 KiB staged for 10 s, of which a leader downloads one in each round trip.
+
 **Cost.** One message of peer protocol 6. In each view, and after each 10 s, two such blocks still delay small batches. A faulty leader can make origins stage every batch over 8 KiB during its own view.
 
-**Tests.** `batches_of_55_kb_are_staged_once_they_make_blocks_late` was the expected failure, and is unchanged. `staging/tests.rs` has the rules of the limit.
+**Tests.** `batches_of_55_kb_are_staged_once_they_make_blocks_late` was the expected failure, and is unchanged. `staging/tests.rs` has both rules.

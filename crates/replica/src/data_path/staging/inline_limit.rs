@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// Staged batches say nothing about blocks, so the leader then measures again.
-const LIMIT_DURATION_US: u64 = 10_000_000;
+pub(super) const LIMIT_DURATION_US: u64 = 10_000_000;
 
 /// The state of one view, so that a faulty leader cannot slow the next one.
 #[derive(Debug, Default)]

@@ -25,7 +25,7 @@ pub use cache::compute_batch_hash;
 use cache::{Cache, MAX_STAGED_COUNT, State};
 use credit::Credits;
 use delegation::Delegations;
-use inline_limit::InlineLimit;
+use inline_limit::{InlineLimit, LIMIT_DURATION_US};
 use meridel_types::{BankId, Hash, SignedBatch};
 use sources::Sources;
 use timer::BatchTimer;
@@ -81,7 +81,7 @@ pub(crate) struct Staging {
     /// When the last requested fragment has arrived.
     fragment_us: u64,
     /// Until then every large batch is staged.
-    recovery_end_us: u64,
+    recovery_end_us: Option<u64>,
     /// `None` while there is nothing to do.
     next_review_us: Option<u64>,
 }
@@ -113,7 +113,7 @@ impl Staging {
         // A handoff would repeat an offered batch, or overtake its offered predecessor.
         let keys = [Some(batch.get_id_key()), batch.get_predecessor_key()];
         batch.get_encoded_length() > self.inline_limit.get_byte_count(context.timing.now_us)
-            || (context.timing.now_us < self.recovery_end_us
+            || (self.recovery_end_us.is_some_and(|end_us| context.timing.now_us < end_us)
                 && batch.get_encoded_length() * context.active_node_count > MAX_REPEATED_BYTES)
             || self.offers.iter().any(|offer| keys.contains(&Some(offer.batch.get_id_key())))
     }
@@ -130,7 +130,13 @@ impl Staging {
     /// `root_hash` is that of the newest committed block.
     pub fn enter_view(&mut self, follows_failure: bool, root_hash: &Hash, timing: &Timing) {
         if follows_failure {
-            self.recovery_end_us = timing.now_us + NEW_VIEW_TIMEOUT_COUNT * timing.timeout_us;
+            // A block that ends its view gets no certificate, so no leader sets a limit for its batch.
+            let is_repeated = self
+                .recovery_end_us
+                .is_some_and(|end_us| (end_us..end_us + LIMIT_DURATION_US).contains(&timing.now_us));
+            let duration_us =
+                (NEW_VIEW_TIMEOUT_COUNT * timing.timeout_us).max(u64::from(is_repeated) * LIMIT_DURATION_US);
+            self.recovery_end_us = self.recovery_end_us.max(Some(timing.now_us + duration_us));
         }
         self.sources.enter_view(root_hash, timing.now_us);
         self.restart_timer();

@@ -281,3 +281,18 @@ fn a_second_upload_is_deferred_only_while_the_earlier_leaders_would_finish_first
         }
     }
 }
+
+#[test]
+fn batches_are_staged_for_10_s_if_a_view_fails_soon_after_their_staging_has_ended() {
+    let batch = build_large_batch(0);
+    // A view fails at 0, so that batches are staged until 0.8 s. The next failure, and whether they are 9 s later.
+    for (failure_us, expected) in [(799_999, false), (800_000, true), (10_799_999, true), (10_800_000, false)]
+    {
+        let mut staging = Staging::default();
+        for now_us in [0, failure_us] {
+            staging.enter_view(true, &Hash::ZERO, &build_timing(now_us));
+        }
+        let context = Context { active_node_count: 151, ..build_context(1, false, failure_us + 9_000_000) };
+        assert_eq!(staging.needs_offer(&batch, &context), expected, "{failure_us}");
+    }
+}
