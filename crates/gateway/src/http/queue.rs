@@ -57,7 +57,7 @@ pub(super) async fn cancel_payment(
     });
     // In a halt, only the ledger knows a waiting batch that is older than the index.
     if !can_wait
-        && !submitter.reader.is_halted()
+        && (stored.is_some() || !submitter.reader.is_halted())
         && driver.journal.list_waiting_positions(batch_id.into()).await?.is_empty()
         && driver.journal.list_positions_since_cancellation(batch_id.into()).await?.is_empty()
     {

@@ -542,6 +542,18 @@ fn transfer_that_outlasts_the_index_in_a_halt_is_not_called_ended() {
 }
 
 #[apply(register_test!)]
+fn settled_payment_is_not_withdrawable_in_a_halt_without_a_quorum() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    gateway.post_json("wait_ms=0", &build_json("settled", &[(0, 1)]));
+    gateway.wait_for_position("settled");
+    cluster.start_halt();
+    assert_eq!(gateway.confirm_withdrawal("other"), 404);
+    cluster.devnet.stop_all().unwrap();
+    assert_eq!(gateway.confirm_withdrawal("settled"), 409);
+}
+
+#[apply(register_test!)]
 fn library_follows_and_cancels_its_waiting_transfers() {
     let cluster = start_unfunded();
     let batch =
