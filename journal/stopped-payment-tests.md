@@ -59,6 +59,8 @@ The model lost its exception for a library's cancellation, and a withdrawal cove
 | From 0.5.0 to 89b031a7 | 0 to 95 | 8 fail: 3 for a token's `transfer_amount`, and 5 for a stopped message. |
 | From 0.5.0 to 177e76d3, with a corrected model | 0 to 191 | Seed 126 fails. |
 | From 0.5.0 to 07ee3189 | 0 to 191 | All pass. |
+| a9687a6e | 3,008 to 3,263 | All pass. |
+| From 0.5.0 to a9687a6e | 192 to 303 | Seed 252 fails. Before the upgrade, 0.5.0 [refused the retry of a pending leg](bugs/refused-retry-of-leg-is-conflict.md), which was rightly ordered afterwards. The model still counts that answer. |
 
 Of those 8, four were read. In one, 0.5.0 had let a limited token resume a payment, which settled after the upgrade. In three, a library's copy followed a cancellation by 0.5.0, which recorded nothing for another spelling. The model now blames neither on the new release.
 In seed 126, the two copies directly preceded a cancellation by 0.5.0, and the conversion's margin of 1 s pays such copies. The log has no times, so that cause is inferred. The old release's phase now waits 1.2 s before each withdrawal or cancellation, and an expected-to-fail test keeps the case.

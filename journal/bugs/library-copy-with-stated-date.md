@@ -14,7 +14,7 @@ A gateway records a withdrawal of 0.5.0 again: as an own cancellation if it has 
 | Ignore `first_date` in version 5 of the rules | Not built. It needs no repeated entry, but changes the meaning of a range that a library has signed. |
 | One record without a first date | Chosen. It deletes `other_dates`, and takes one of the bank's 2,048 records instead of one for each range. |
 
-A cancellation of waiting transfers at first kept its six days on either side. A model tester cancelled one while ledger time was 30 days ahead, and paid a copy with the true date after the reset. It now has the same range (`cancellation_under_a_wrong_time_stops_a_copy_with_the_true_date`).
+A cancellation of waiting transfers at first kept its six days on either side. A model tester cancelled one while ledger time was 30 days ahead, and paid a copy with the true date after the reset. It now has the same range (`cancellation_under_a_wrong_time_stops_a_copy_with_the_true_date`; only the tester's script was seen to fail without that).
 
 **Cost.** A library cannot pay equal transfers under the withdrawn id before the payment's date: it gets `cancelled`, and needs a new id. The gateway already kept that id for the whole hold.
 A withdrawal that overflows the list extends the filter's range to all earlier dates.

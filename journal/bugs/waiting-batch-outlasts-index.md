@@ -8,4 +8,4 @@
 
 **Cost.** One more read for each such request in a halt, so an unknown id gets 503 if the quorum is lost too. At first a payment with a final result did as well, which a model tester found (`settled_payment_is_not_withdrawable_in_a_halt_without_a_quorum`).
 
-**Test.** `transfer_that_outlasts_the_index_in_a_halt_is_not_called_ended`, seen to fail without the fix.
+**Test.** `transfer_that_outlasts_the_index_in_a_halt_is_not_called_ended`, seen to fail without the fix. The test for a finished payment was not run without its fix.
