@@ -120,5 +120,6 @@ Each file records one design decision: the problem, every option with its number
 - [Why the checks missed a stall, a fork and twelve other faults](missed-faults.md)
 - [A model's review of changed fault tests](review-of-restored-tests.md)
 - [The tests that 0.5.0 loosened](loosened-tests.md)
+- [Two model reviews of the tests of 0.6.0](review-of-0.6.0-tests.md)
 - [The search for intermittent tests](intermittent-tests.md)
 - [Leads that nobody has reproduced or ruled out](open-leads.md)

@@ -42,3 +42,14 @@ It has the rules against floods of handoffs and padding leaders, the block budge
 | The refusals there | 76,656; 27,842; 22,582 | 27,703; 29,208; 27,335 |
 
 Both have far more refusals than the 10 to 2,478 that [the allowance](recovery-after-outages.md) first gave. That is not traced; the [refusals on streams](bugs/backlog-in-sockets.md) came in between.
+
+## Commit 246aa4ee, three runs of 8 s
+
+The host withheld processors in the first and third run of 0.5.0, and in the third of the new commit.
+
+| Figure | 0.5.0 | New |
+|---|---|---|
+| `rate`, payments/s; p99 in ms | 10,024, 10,019, 10,100; 323, 214, 327 | 9,979, 9,987, 10,074; 162, 284, 419 |
+| `overload`, payments/s | 10,890; 13,978; 11,203 | 16,243; 13,645; 12,225 |
+| `csv-overload`, files/s | 59; 64; 57 | 142; 128; 81 |
+| Peak on five sites, p99 in ms | 115; 89; 105 | 97; 98; 95 |

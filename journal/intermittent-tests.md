@@ -20,3 +20,6 @@ At that load, `testIdWithSpaces` failed once. A lookup that failed for any reaso
 
 Two console tests failed once each on a quiet machine. `testRestore` took the absence of the outage's banner as proof of a refresh, but the restore had ended between two refreshes; it now waits for the banner first.
 `testCancellations` set a new one-time route for each case, and one request reached the node. The gateway's `change_of_the_time_zone_moves_no_value_date` failed once with its output lost, and then passed 180 runs: its cause is unknown.
+
+After [one failure in CI](bugs/timeout-replaces-a-nodes-failure.md), the Python tests passed 28 runs and the Rust programs that use real time 5, at load averages of 60 to 100.
+The limit check's short runs failed twice, from ports that overlapped those of other tests. It now stays below the promise check's ports.

@@ -149,3 +149,4 @@ Keeping the backoff after a failed view, and raising it at voters whose timer wa
 | 8d0fccac | The first 100,000 | None |
 | With the [new delay estimates](../quorum-distance.md) | 19,000 | 2 |
 | 2109b320, before its last fix | 4,000 | 81002700 |
+| 246aa4ee | 12,000 from 95,000,000 | 95003217, a wait of 5,189 ms under overload |

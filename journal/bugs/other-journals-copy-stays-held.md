@@ -15,3 +15,6 @@ An index of the pending payments by digest would cost every payment a record.
 
 A second model tester sent the copy and then the original to the other journal, and the copy was paid. A journal that held the withdrawn message ignored the entry's digests, and took the earlier message for the original.
 It now does so only if it has requested that withdrawal itself. The test is `another_journal_ends_a_copy_that_it_holds_before_the_withdrawn_original`, seen to fail without the fix.
+
+**Open** (a model tester). X goes to gateway A, and its copy Y and then X to B. If X is withdrawn at both within one scan, Y settles.
+`record_published_withdrawal` drops the published digests if this journal has a withdrawal request, also for the other journal's entry. No fix has been tried.

@@ -27,3 +27,11 @@ Hashing subsets and orders of the rows would find the first two only for a few r
 
 **Tests.** `withdrawal_whose_id_a_correction_has_taken_ends_only_its_earlier_copies`, `withdrawal_whose_report_was_pruned_suspends_a_possible_copy` and `withdrawal_of_a_copy_under_version_5_ends_no_correction_whatever_the_ids`. Each was seen to fail without the fix.
 The third also failed on the first version, which raised the sequence number of endings only at the end of the conversion.
+
+**An id that was withdrawn twice** (a model tester; a regression of 07ee3189). Messages that differ only in their earliest time share a cancellation key, and the first entry's time dated both. A copy of the second was paid.
+A payment between the first and the last entry is now suspended. Test: `payment_between_two_withdrawals_with_one_key_is_suspended`, seen to fail with the first time alone.
+
+**Open, and regressions of the fixes above.** The same tester found two corrections that get DS02:
+
+- Its original's id was used again, and a stale copy was withdrawn afterwards (a9687a6e). That copy counts as the original. Each order of the conversion loses one case, so what lies between the two withdrawals should be suspended.
+- 0.4.0 withdrew the original, the id was used again, and 0.5.0 recorded the cancellation at its own upgrade (07ee3189). A cancellation after the id's reuse cannot date the withdrawal. It has no test.

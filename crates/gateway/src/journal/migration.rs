@@ -331,39 +331,49 @@ mod tests {
             (["7", "a", "c"], false),
             (["replaced", "a", "c"], true),
         ] {
-            run_with_records(|records| {
-                let [original, copy, correction] =
-                    [(0, 10), (1, 20), (2, 9000)].map(|(index, time_ms)| build_leg(ids[index], time_ms));
-                let refusal = serde_json::to_vec(&Refusal::from_withdrawal()).unwrap();
-                let mut replacement = None;
-                for (payment, time_ms) in [(&original, 5000u64), (&copy, 15_000)] {
-                    let sequence =
-                        insert_payment(records, payment, &payment.compute_identity(), None).unwrap();
-                    let mut spelling = payment.clone();
-                    spelling.batch.batch_id = spelling.batch.batch_id.replace('7', "007");
-                    record_unpublished_withdrawal(records, &spelling).unwrap();
-                    index_cancellation(records, sequence, payment, time_ms);
-                    remove_pending(records, sequence).unwrap();
-                    let batch_id = &payment.batch.batch_id;
-                    if batch_id == "replaced" {
-                        let mut other = build_leg(batch_id, 6000);
-                        other.batch.transfers[0].uetr = None;
-                        other.batch.transfers[0].amount += 1;
-                        replacement = Some(other);
-                    } else {
-                        let key = Table::Results.build_id_key(batch_id, batch_id.as_bytes());
-                        records.put_value(&key, &(time_ms, 1u8, &refusal)).unwrap();
-                    }
-                }
-                if let Some(other) = replacement {
-                    insert_payment(records, &other, &other.compute_identity(), None).unwrap();
-                }
-                let identity = correction.compute_identity();
-                let sequence = insert_payment(records, &correction, &identity, None).unwrap();
-                migrate_version_5(records, 5).unwrap();
-                let repetition = find_ended_repetition(records, &correction, &identity, Some(sequence));
-                assert_eq!(repetition.unwrap().is_some(), is_ended, "{ids:?}");
-            });
+            check_correction(ids, is_ended);
         }
+    }
+
+    #[test]
+    #[should_panic(expected = r#"["b", "a", "b"]"#)]
+    fn known_issue_the_upgrade_ends_a_correction_under_the_id_of_its_original() {
+        check_correction(["b", "a", "b"], false);
+    }
+
+    /// `ids` are those of an original and its copy, which version 5 has withdrawn, and of a correction between the two.
+    fn check_correction(ids: [&str; 3], is_ended: bool) {
+        run_with_records(|records| {
+            let [original, copy, correction] =
+                [(0, 10), (1, 20), (2, 9000)].map(|(index, time_ms)| build_leg(ids[index], time_ms));
+            let refusal = serde_json::to_vec(&Refusal::from_withdrawal()).unwrap();
+            let mut replacement = None;
+            for (payment, time_ms) in [(&original, 5000u64), (&copy, 15_000)] {
+                let sequence = insert_payment(records, payment, &payment.compute_identity(), None).unwrap();
+                let mut spelling = payment.clone();
+                spelling.batch.batch_id = spelling.batch.batch_id.replace('7', "007");
+                record_unpublished_withdrawal(records, &spelling).unwrap();
+                index_cancellation(records, sequence, payment, time_ms);
+                remove_pending(records, sequence).unwrap();
+                let batch_id = &payment.batch.batch_id;
+                if batch_id == "replaced" {
+                    let mut other = build_leg(batch_id, 6000);
+                    other.batch.transfers[0].uetr = None;
+                    other.batch.transfers[0].amount += 1;
+                    replacement = Some(other);
+                } else if batch_id != ids[2] {
+                    let key = Table::Results.build_id_key(batch_id, batch_id.as_bytes());
+                    records.put_value(&key, &(time_ms, 1u8, &refusal)).unwrap();
+                }
+            }
+            if let Some(other) = replacement {
+                insert_payment(records, &other, &other.compute_identity(), None).unwrap();
+            }
+            let identity = correction.compute_identity();
+            let sequence = insert_payment(records, &correction, &identity, None).unwrap();
+            migrate_version_5(records, 5).unwrap();
+            let repetition = find_ended_repetition(records, &correction, &identity, Some(sequence));
+            assert_eq!(repetition.unwrap().is_some(), is_ended, "{ids:?}");
+        });
     }
 }

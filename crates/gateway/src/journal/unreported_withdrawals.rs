@@ -96,9 +96,13 @@ pub(super) fn stop_copies(
                 let end_ms = correction?.1 + CONVERSION_MARGIN_MS;
                 old_withdrawals.iter().map(|&(_, time_ms)| time_ms).filter(|&time_ms| time_ms <= end_ms).max()
             };
-            let time_ms = (cancellation_times_ms.get(&entry_key).copied().or_else(find_last_time_ms))
-                .map(|time_ms| time_ms.saturating_sub(CONVERSION_MARGIN_MS));
-            if let Some(((end_sequence, _), time_ms)) = correction.zip(time_ms) {
+            // A key has no earliest time, so several messages can share it, and any of its entries can be this one's.
+            let times_ms =
+                cancellation_times_ms.get(&entry_key).copied().or_else(|| Some([find_last_time_ms()?; 2]));
+            let times_ms =
+                times_ms.map(|times_ms| times_ms.map(|time_ms| time_ms.saturating_sub(CONVERSION_MARGIN_MS)));
+            let ending = correction.zip(times_ms.map(|[first_ms, _]| first_ms));
+            if let Some(((end_sequence, _), time_ms)) = ending {
                 record_unreported_ending(
                     records,
                     (batch_id, content),
@@ -107,7 +111,9 @@ pub(super) fn stop_copies(
                     end_sequence,
                     time_ms,
                 )?;
-            } else if accepted_at_ms <= time_ms.unwrap_or(index_start_ms)
+            }
+            if ending.is_none_or(|(_, first_ms)| accepted_at_ms > first_ms)
+                && accepted_at_ms <= times_ms.map_or(index_start_ms, |[_, last_ms]| last_ms)
                 && correction.is_none_or(|(end_sequence, _)| sequence < end_sequence)
                 && payment.compute_content().earliest_ms == content.earliest_ms
             {
@@ -213,6 +219,27 @@ pub(super) mod tests {
                     "{copy_numbers:?} {has_uetrs}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn payment_between_two_withdrawals_with_one_key_is_suspended() {
+        for has_correction in [true, false] {
+            run_with_records(|records| {
+                let withdrawn = build_payment("original", &[1], true, 0);
+                record_unpublished_withdrawal(records, &withdrawn).unwrap();
+                index_cancellation(records, 0, &withdrawn, TEST_TIME_MS + 10_000);
+                index_cancellation(records, 1, &withdrawn, TEST_TIME_MS + 20_000);
+                let pending = [("between", 1, 15), ("afterwards", 1, 25), ("original", 2, 30)];
+                for &(batch_id, number, time_s) in &pending[..2 + usize::from(has_correction)] {
+                    let payment = build_payment(batch_id, &[number], true, time_s);
+                    insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
+                }
+                migrate_version_5(records, 5).unwrap();
+                let is_suspended =
+                    |sequence| is_pending_and(records, sequence, Pending::is_suspended).unwrap();
+                assert_eq!([0, 1].map(is_suspended), [true, false], "{has_correction}");
+            });
         }
     }
 
